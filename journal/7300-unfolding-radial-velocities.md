@@ -1,6 +1,6 @@
 # 7300. Unfolding radial velocities
 
-Status: current
+Status: current, but [11200](11200-unfolding-only-on-evidence.md) replaces its profile and its prior
 
 A folded velocity was assimilated as it was, and reversed the wind ([bug 7300](bugs/7300-folded-velocities-reverse-the-wind.md)).
 

@@ -331,6 +331,7 @@ These decisions explain today's design.
 - [1500](1500-a-sole-voter-needs-a-word.md) A restarted sole voter leads only on an operator's word
 - [1495](1495-what-a-radar-file-does-not-state.md) A radar file that is incomplete, or has lost its codes
 - [7300](7300-unfolding-radial-velocities.md) Unfolding radial velocities
+- [11200](11200-unfolding-only-on-evidence.md) Unfolding only on evidence
 - [1496](1496-a-wide-reach-is-checked-on-a-cropped-grid.md) A wide reach is checked on a cropped grid
 - [1499](1499-what-the-merge-cost.md) What the merge and the new rules cost the main job
 

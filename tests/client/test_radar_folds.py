@@ -159,3 +159,104 @@ def test_rays_in_transition_and_gates_behind_the_antenna_are_dropped(tmp_path):
         for options in {}, {"superob": 2000}:
             gates = radar.read(source, GRID, site=SITE, **options)
             assert gates.dropped == {"no_direction": 36 * 40 - 34 * 38}
+
+
+def volume_of(wind, has_echo, nyquist, name="VEL", elevations=(0.5, 2.4, 6.4, 12.5)):
+    """A tree of 100 km, and its true velocities. Places in km and winds are east + i north."""
+    range_km, beam = 0.25 + 0.5 * np.arange(200), 1j * np.exp(-1j * np.radians(AZIMUTH))[:, None]
+    noise, groups, true = np.random.default_rng(1), {}, []
+    for number, elevation in enumerate(elevations):
+        place, up_km = range_km * beam, range_km * np.sin(np.radians(elevation))
+        vr = (wind(place, up_km) / beam).real * np.cos(np.radians(elevation))
+        vr = np.where(has_echo(place) & (up_km < 12), vr + noise.normal(0, 0.3, vr.shape), np.nan)
+        stored = vr if name == "VRADDH" or not nyquist else folded(vr, nyquist)
+        variables = {"DBZ": (GATES, 30 + 0 * vr), name: (GATES, stored)}
+        rays = {"azimuth": ("time", AZIMUTH), "elevation": ("time", np.full(360, elevation))}
+        variables["nyquist_velocity"] = nyquist or np.nan
+        groups[f"sweep_{number}"] = xr.Dataset(variables, rays | {"range": 1000 * range_km})
+        true.append(vr[np.isfinite(vr)])
+    root = xr.Dataset(dict(zip(radar.Site._fields, SITE, strict=True)))
+    return xr.DataTree.from_dict({"/": root} | groups), np.concatenate(true)
+
+
+def share_kept(volume, true, **options):
+    """Asserts that every velocity that is kept is the true one."""
+    table = radar.read(volume, GRID, ambiguous="drop", **options).table.to_pandas()
+    np.testing.assert_allclose(table.vr[table.ez > 0], true[table.ez > 0], atol=1e-4)
+    return (table.ez > 0).mean()
+
+
+@pytest.mark.parametrize("centre", [20j, 50j, 45 - 60j])
+@pytest.mark.parametrize("nyquist", [22, 26])
+def test_a_storms_own_inflow_is_not_taken_for_a_strong_wind(centre, nyquist):
+    def wind(place, up_km):
+        apart = abs(place - centre) / 10
+        outward = (place - centre) / abs(place - centre) * np.minimum(apart, 1 / apart)
+        return -15 * np.cos(np.pi * up_km / 12) * outward
+
+    lone = volume_of(wind, lambda it: abs(it - centre) < 13, nyquist)
+    share_kept(*lone)
+    assert share_kept(*lone, max_wind=25) == 1
+    in_rain = volume_of(wind, lambda it: abs(it) > 0, nyquist)
+    assert share_kept(*in_rain) == 1
+
+
+@pytest.mark.parametrize(("speed", "nyquist"), [(39, 22), (50, 26), (60, 32)])
+def test_a_lone_shower_is_not_settled_by_what_winds_are_usual(speed, nyquist):
+    volume, _ = volume_of(lambda *_: 1j * speed, lambda it: abs(it - 30j) < 6, nyquist)
+    with pytest.raises(stratus.InvalidError, match="max_wind=30"):
+        radar.read(volume, GRID)
+
+
+@pytest.mark.parametrize("speed", [5, 39])
+def test_scattered_showers_settle_each_other(speed):
+    centres = np.linspace(20, 80, 9) * np.exp(2.4j * np.arange(9))
+    showers = volume_of(lambda *_: speed, lambda it: abs(it[..., None] - centres).min(-1) < 4, 22)
+    assert share_kept(*showers) > 0.95
+
+
+@pytest.mark.parametrize("slot_km", [0, 0.75])
+def test_a_front_is_not_taken_for_a_fold(slot_km):
+    def front(behind, ahead, name):
+        return volume_of(
+            lambda place, _: np.where(place.real < 40, behind, ahead),
+            lambda it: (abs(it.real - 40) > slot_km) & (abs(it.real - 40) < 30),
+            8,
+            name,
+            [0.5],
+        )
+
+    share_kept(*front(6.5, -6.5, "VEL"))
+    assert share_kept(*front(18, 3, "VRADDH")) > 0.99
+
+
+def test_a_field_that_is_named_as_unfolded_loses_its_folded_gates_and_changes_none():
+    partly = np.where(AZIMUTH[:, None] < 180, folded(along(25), 16), along(25))
+    volume = tree(partly, 16.0, "VRADDH")
+    assert share_kept(volume, along(25).ravel()) == np.isclose(partly, along(25)).mean()
+
+
+@pytest.mark.parametrize("nyquist", [None, 0.1])
+def test_with_no_nyquist_velocity_only_a_volume_that_would_show_its_folds_is_taken(nyquist):
+    volume, true = volume_of(lambda *_: -5j, lambda it: abs(it) > 0, None)
+    lone, _ = volume_of(lambda *_: -5j, lambda it: abs(it - 30j) < 6, None)
+    for sweep in *volume.children.values(), *lone.children.values():
+        sweep["nyquist_velocity"] = nyquist or np.nan
+    assert share_kept(volume, true) == 1
+    with pytest.raises(stratus.InvalidError, match="unfold=False"):
+        radar.read(lone, GRID)
+
+
+@pytest.mark.parametrize("length", [{"wavelength": 0.05}, {"frequency": 5.996e9, "NI": 0.0}])
+def test_odim_may_give_its_wavelength_in_metres_or_as_a_frequency(length, tmp_path):
+    how = {"how": length | {"highprf": 1280.0}}
+    path = write.odim(tmp_path / "volume", [[(ODIM_VRADH, DBZ)]], how)
+    np.testing.assert_allclose(radar.open_volume(path)["sweep_0/nyquist_velocity"], 16, atol=0.01)
+
+
+@pytest.mark.parametrize(("rate_hz", "ratio"), [(1280, 1), (426.7, 3 / 4), (320, 4 / 3)])
+def test_cfradials_pulses_give_a_nyquist_velocity_that_it_does_not_state(rate_hz, ratio, tmp_path):
+    pulses = {"prt": ("time", np.full(360, 1 / rate_hz)), "prt_ratio": ("time", [ratio] * 360)}
+    pulses["frequency"] = "frequency", [5.996], {"units": "GHz"}
+    tree(along(5), np.nan, **pulses).to_netcdf(path := tmp_path / "volume.nc")
+    np.testing.assert_allclose(radar.open_volume(path)["sweep_0/nyquist_velocity"], 16, atol=0.01)

@@ -3,6 +3,7 @@
 import gzip
 import struct
 
+import h5py
 import numpy as np
 import pytest
 
@@ -153,3 +154,37 @@ def test_cfradial_that_lacks_rays_that_it_lists_is_refused(tmp_path):
     write.cfradial1(codes(30, 30, "f4")).isel(time=slice(30)).to_netcdf(tmp_path / "volume")
     with pytest.raises(stratus.InvalidError, match="sweep 1 ends at ray 35, of 30 rays"):
         radar.read(tmp_path / "volume", GRID)
+
+
+def nexrad_cuts(path, cuts):
+    one = write.nexrad(path, [("REF", 250, 500, codes(126, 0))]).read_bytes()
+    start = 24 + 134 * 2432
+    rays = np.tile(np.frombuffer(one[start:], "u1").reshape(36, -1), (len(cuts), 1))
+    status, cut = rays[:, 49], rays[:, 50]
+    status[36::36], status[35:-1:36], cut[:] = 0, 2, np.repeat(cuts, 36)
+    path.write_bytes(one[:start] + rays.tobytes())
+    return path
+
+
+def odim_scans(path, numbers, **how):
+    angles = {f"dataset{n}/where": {"elangle": float(n)} for n in range(1, 4)}
+    write.odim(path, [[(ODIM_DBZH, codes(144, 0))]] * 3, angles | {"how": how})
+    with h5py.File(path, "r+") as file:
+        for number in {1, 2, 3}.difference(numbers):
+            del file[f"dataset{number}"]
+    return path
+
+
+@pytest.mark.parametrize(
+    ("make", "numbers", "lacking"),
+    [
+        (nexrad_cuts, [1, 3], "its elevation 2"),
+        (odim_scans, [1, 3], "its dataset 2"),
+        (lambda *given: odim_scans(*given, scan_count=3), [1, 2], "1 of its 3 sweeps"),
+    ],
+)
+def test_a_volume_that_shows_a_missing_sweep_is_refused(make, numbers, lacking, tmp_path):
+    assert len(radar.read(make(tmp_path / "whole", [1, 2, 3]), GRID).table) == 3 * 36 * 20
+    with pytest.raises(stratus.InvalidError, match=f"lacks {lacking}.*partial=True"):
+        radar.read(path := make(tmp_path / "volume", numbers), GRID)
+    assert len(radar.read(path, GRID, partial=True).table) == 2 * 36 * 20

@@ -188,3 +188,26 @@ def test_odim_that_xradar_wrote_with_unpacked_codes_is_refused(tmp_path):
     how = {"how": {"_modification_program": "xradar"}}
     with pytest.raises(stratus.InvalidError, match="lost the `undetect` of DBZH"):
         radar.read(write.odim(tmp_path / "volume", [[(what, dbz)]], how), GRID)
+
+
+def test_odim_that_xradar_wrote_is_refused_if_0_is_its_nodata_and_not_its_lost_code(tmp_path):
+    what = ODIM_DBZH | {"gain": 0.4, "nodata": 0.0, "undetect": 1.0}
+    codes = np.tile(np.array([*range(100, 115)] + [1] * 5 + [0] * 20, "u1"), (36, 1))
+    tree = xradar.io.open_odim_datatree(str(write.odim(tmp_path / "volume", [[(what, codes)]])))
+    xradar.io.to_odim(tree, tmp_path / "copy", source="NOD:here")
+    with pytest.raises(stratus.InvalidError, match="lost the `undetect` of DBZH"):
+        radar.read(tmp_path / "copy", GRID)
+    assert len(radar.read(tmp_path / "copy", GRID, undetect=1).table) == 36 * 15
+
+
+def test_a_blocked_sector_that_the_user_has_filled_stays_filled(tmp_path):
+    codes = np.tile(np.array([*range(100, 130)] + [0] * 10, "u1"), (36, 1))
+    path = write.odim(tmp_path / "whole", [[(ODIM_DBZH, codes)]])
+    codes[10:13, :30] = 255
+    tree = xradar.io.open_odim_datatree(str(write.odim(tmp_path / "gap", [[(ODIM_DBZH, codes)]])))
+    blocked = tree["sweep_0/DBZH"]
+    tree["sweep_0/DBZH"] = blocked.copy(data=blocked.interpolate_na("azimuth").data)
+    np.testing.assert_allclose(polar(tree), polar(path))
+    tree["sweep_0/DBZH"] = blocked.copy(data=blocked.fillna(95.5).data)
+    with pytest.raises(stratus.InvalidError, match="may be a code"):
+        radar.read(tree, GRID)

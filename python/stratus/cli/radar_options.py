@@ -14,6 +14,12 @@ def _code(text: str) -> float | None:
 _OPTIONS = [
     click.option("--radar-no-unfold", is_flag=True, help="Take velocities as they are."),
     click.option(
+        "--radar-max-wind",
+        type=click.FloatRange(0, min_open=True),
+        metavar="M/S",
+        help="A speed that no wind exceeds, which can settle the folds of a lone echo.",
+    ),
+    click.option(
         "--radar-ambiguous",
         type=click.Choice(["raise", "drop"]),
         default="raise",
@@ -35,9 +41,17 @@ def radar_options(command: Callable[..., None]) -> Callable[..., None]:
 
     @functools.wraps(command)
     def gathered(
-        radar_no_unfold: bool, radar_ambiguous: str, radar_undetect: Any, **given: Any
+        radar_no_unfold: bool,
+        radar_max_wind: float | None,
+        radar_ambiguous: str,
+        radar_undetect: Any,
+        **given: Any,
     ) -> None:
-        radar = {"unfold": not radar_no_unfold, "ambiguous": radar_ambiguous}
+        radar = {
+            "unfold": not radar_no_unfold,
+            "max_wind": radar_max_wind,
+            "ambiguous": radar_ambiguous,
+        }
         command(**given, radar=radar | {"undetect": dict(radar_undetect)})
 
     for option in reversed(_OPTIONS):

@@ -21,6 +21,8 @@ _MAX_GAP_M, _MAX_GAP_DEGREES = 3000, 3
 _MAX_STEP, _MAX_VOTING_STEP = 1 / 8, 1 / 4
 #: A gate is noise if the cosine of the steps round it, as shares of a turn, is less on average.
 _MIN_COHERENCE, _SMOOTHING_PASSES = 0.5, 3
+#: An undone fold may leave a mean step of this many turns, or this many times those beside it.
+_MAX_FOLD_STEP, _MAX_FOLD_RATIO = 1 / 12, 3.5
 
 
 class Field(NamedTuple):
@@ -82,7 +84,7 @@ def extended(field: Field, period: Floats, true: Floats) -> Floats:
     """`true`, which has NaN at some gates, with those that a known neighbour's velocity fits."""
     true = true.copy()
     source, target = np.hstack([field.pairs, field.pairs[::-1]])
-    for _ in range(_SMOOTHING_PASSES):
+    for _ in range(2 * _SMOOTHING_PASSES):
         source, target = (it[np.isnan(true)[target]] for it in (source, target))
         turns = (true[source] - field.values[target]) / period[target]
         fits = abs(turns - np.rint(turns)) < _MAX_STEP
@@ -113,6 +115,31 @@ def joined(field: Field, period: Floats) -> tuple[Integers, Integers]:
         region, turns = root[region], turns + added[region]
         one, other, difference, votes = borders
         borders = np.array([root[one], root[other], difference + added[one] - added[other], votes])
+
+
+def is_beyond_front(field: Field, period: Floats, echo: Integers, turns: Floats) -> NDArray:
+    """Which gates have turns that the folds in their echo do not bear out.
+
+    A front at which the wind jumps by about a turn looks like a fold. But once a fold is undone,
+    the velocity is as smooth across it as beside it, while a front leaves a step.
+    """
+    one, other = field.pairs
+    true = field.values / period + turns
+    steps, is_fold = abs(true[one] - true[other]), abs(turns[one] - turns[other]) > 0
+    is_within = echo[one] == echo[other]
+    if not (is_fold := is_fold & is_within).any():
+        return np.zeros(len(echo), bool)
+    is_at_fold = np.bincount(field.pairs[:, is_fold].ravel(), minlength=len(echo)) > 0
+    is_beside = is_within & ~is_fold & (is_at_fold[one] | is_at_fold[other])
+    part = np.unique(echo + 1j * np.nan_to_num(turns), return_inverse=True)[1]
+
+    def mean_step(pairs: NDArray) -> Floats:
+        ends, parts = part[field.pairs[:, pairs].ravel()], part.max() + 1
+        sums = np.bincount(ends, np.tile(steps[pairs], 2), parts)
+        return sums / np.maximum(np.bincount(ends, minlength=parts), 1)
+
+    limit = np.maximum(_MAX_FOLD_STEP, _MAX_FOLD_RATIO * mean_step(is_beside))
+    return (mean_step(is_fold) > limit)[part] & (turns != 0)
 
 
 def _counted(borders: Integers, regions: int) -> Integers:

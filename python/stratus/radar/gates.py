@@ -57,6 +57,7 @@ def read(
     velocity: str | None = None,
     site: tuple[float, float, float] | None = None,
     unfold: bool = True,
+    max_wind: float | None = None,
     ambiguous: Literal["raise", "drop"] = "raise",
     partial: bool = False,
     whole: bool = False,
@@ -77,6 +78,8 @@ def read(
         velocity: The variable that holds the radial velocity, if it has no usual name.
         site: The antenna's latitude, longitude and altitude, if the file lacks them.
         unfold: Whether the velocities may be folded. With `False`, all are taken as they are.
+        max_wind: A speed in m/s that no wind in the volume exceeds, as a forecast may say. It can
+            settle an echo that no other does.
         ambiguous: What becomes of a volume in which most velocities cannot be unfolded. A velocity
             that cannot be is always left out.
         partial: Whether to take a file that lacks some rays, such as a volume in progress.
@@ -102,6 +105,8 @@ def read(
         )
     if ambiguous not in ("raise", "drop"):
         raise InvalidError(f'`ambiguous` is "raise" or "drop", not {ambiguous!r}.')
+    if max_wind is not None and not 0 < max_wind < math.inf:
+        raise InvalidError(f"`max_wind` is a speed in m/s, not {max_wind!r}.")
     stated = files.Stated(partial, whole, sweeps, undetect)
     if isinstance(source, xr.DataTree):
         opened = trees.opened(source, reflectivity, velocity, stated)
@@ -118,7 +123,7 @@ def read(
             for it in volume.sweeps
         ]
         scans = [scan for scan in found if scan.reflectivity or scan.velocity]
-        winds = _Winds(scans, pool, unfold)
+        winds = _Winds(scans, pool, unfold, max_wind)
         if ambiguous == "raise":
             winds.require_most()
         if superob or clear_air:
@@ -147,7 +152,9 @@ class _Scan(NamedTuple):
 class _Winds:
     """The velocities of the scans that have any, in m/s away from the radar, by their positions."""
 
-    def __init__(self, scans: list[_Scan], pool: ThreadPoolExecutor, unfold: bool) -> None:
+    def __init__(
+        self, scans: list[_Scan], pool: ThreadPoolExecutor, unfold: bool, max_wind: float | None
+    ) -> None:
         self.as_measured: dict[int, Values] = {}
         given = []
         for number, (sweep, _, name) in enumerate(scans):
@@ -157,7 +164,7 @@ class _Winds:
                 is_named = is_named_unfolded(name, moment)
                 given.append(Velocities(sweep, moment.range_m, values.measured, is_named))
         found, self._settled, self._unsettled = (
-            unfolded(given, pool.map) if unfold else ([it.values for it in given], 0, 0)
+            unfolded(given, pool.map, max_wind) if unfold else ([it.values for it in given], 0, 0)
         )
         #: They have NaN where they are ambiguous.
         self.true = dict(zip(self.as_measured, found, strict=True))
@@ -170,7 +177,8 @@ class _Winds:
         if self._unsettled > self._settled or (self.ambiguous and not self._settled):
             raise InvalidError(
                 f"{self.ambiguous:,} of this volume's {self._count:,} velocities may be folded, "
-                "and their echoes are too small or too rough to tell. To leave those out, give "
+                "and nothing in it tells. Give the greatest possible wind in m/s, as in "
+                "`max_wind=30` or `--radar-max-wind 30`. To leave out those that remain, give "
                 '`ambiguous="drop"` or `--radar-ambiguous drop`. If no wind exceeds the Nyquist '
                 "velocity, or you have unfolded them, give `unfold=False` or `--radar-no-unfold`."
             )

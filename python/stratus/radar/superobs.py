@@ -113,6 +113,6 @@ def _boxes(offsets_m: Floats, heights: pd.Series, side_m: float) -> Floats:
 
 def _fold_m_s(sweep: Sweep, velocities: pd.Series) -> float:
     """The Nyquist velocity. If none is stated, a sweep that has a fold shows it as its extreme."""
-    if 0 < sweep.greatest_nyquist_m_s < 1000:
+    if sweep.states_nyquist:
         return sweep.greatest_nyquist_m_s
     return float(np.fmax(velocities.abs().max(), MIN_NYQUIST_M_S))

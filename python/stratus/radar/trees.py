@@ -108,7 +108,7 @@ def _source(name: str, kind: tuple[str, ...], original: Sweep) -> str | None:
 def _checked(sweep: Sweep, name: str, kind: tuple[str, ...], original: Sweep) -> Sweep:
     """The sweep with the file's directions, and with the file's gaps in the moment `name`."""
     # xradar leaves out the Nyquist velocity of most formats.
-    if lacks_nyquist := np.isnan(sweep.greatest_nyquist_m_s):
+    if lacks_nyquist := not sweep.states_nyquist:
         sweep = replace(sweep, nyquist_m_s=original.greatest_nyquist_m_s)
     if (source := _source(name, kind, original)) is None:
         return replace(sweep, moments=sweep.moments | {name: _added(sweep, name, kind)})
@@ -124,7 +124,8 @@ def _checked(sweep: Sweep, name: str, kind: tuple[str, ...], original: Sweep) ->
         sweep,
         azimuth=np.where(has_data, original.azimuth[rays], sweep.azimuth),
         elevation=np.where(has_data, original.elevation[rays], sweep.elevation),
-        moments=sweep.moments | {name: _with_gaps(name, moment, values, stored, rays)},
+        moments=sweep.moments
+        | {name: _with_gaps(name, moment, values, stored, rays, source == name)},
     )
 
 
@@ -180,15 +181,23 @@ def _require_packing(name: str, moment: Moment, stored: Moment) -> None:
 
 
 def _with_gaps(
-    name: str, moment: Moment, values: Values, stored: Moment, rays: NDArray[np.intp]
+    name: str, moment: Moment, values: Values, stored: Moment, rays: NDArray[np.intp], is_own: bool
 ) -> Moment:
+    """The moment without its file's codes. It `is_own` if the file has it by this name."""
     # xradar pads a short moment with empty gates, as far as the longest of its sweep.
     range_m = moment.range_m[moment.range_m < stored.range_m[-1] + _ROUNDING_M]
     nearest = stored.range_m[np.searchsorted(stored.range_m, range_m - _ROUNDING_M)]
     if (abs(nearest - range_m) > _ROUNDING_M).any():
         raise _refusal(f"the gates of {name} do not lie where its file says that they do")
     measured, folded, clear = stored.at(moment.range_m)
-    values.measured[np.isnan(measured)[rays]] = np.nan
+    is_empty = np.isnan(measured)[rays]
+    if stored.packing and stored.packing.is_masked_by_xradar:
+        is_filled = is_empty & ~(folded | clear)[rays] & np.isfinite(values.measured)
+        if len(np.unique(values.measured[is_filled])) > 1:
+            is_empty &= ~is_filled
+        elif is_filled.any() and is_own:
+            raise _refusal(f"{name} has one value in its file's gaps, which may be a code")
+    values.measured[is_empty] = np.nan
     return replace(moment, decode=lambda: Values(values.measured, folded[rays], clear[rays]))
 
 

@@ -1,6 +1,6 @@
 """What every format is read into: a volume of sweeps, whose moments have their own gates."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -8,8 +8,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 Floats = NDArray[np.float64]
-#: No weather radar folds its velocities at less than this.
-MIN_NYQUIST_M_S = 3.0
+#: No weather radar folds its velocities at less than the first, or at more than the second.
+MIN_NYQUIST_M_S, _MAX_NYQUIST_M_S = 3.0, 1000.0
+LIGHT_M_S = 299_792_458
 
 
 class Site(NamedTuple):
@@ -30,6 +31,8 @@ class Packing(NamedTuple):
     folded: int | None = None
     #: The code among `empty` that means only this: the gate was measured, and had no echo.
     clear: float | None = None
+    #: Whether xradar shows all other codes as NaN, so that a value there is the user's own.
+    is_masked_by_xradar: bool = False
 
 
 class Values(NamedTuple):
@@ -88,6 +91,11 @@ class Sweep:
         """NaN if no ray has a Nyquist velocity."""
         return float(np.fmax.reduce(np.ravel(self.nyquist_m_s), dtype="f8", initial=np.nan))
 
+    @property
+    def states_nyquist(self) -> bool:
+        """Whether it has a Nyquist velocity that a weather radar can have."""
+        return MIN_NYQUIST_M_S <= self.greatest_nyquist_m_s < _MAX_NYQUIST_M_S
+
     def is_aimed(self, range_m: Floats) -> NDArray[np.bool_]:
         """By ray and gate: whether the ray has a steady direction, and the gate lies along it."""
         is_steady = np.isfinite(self.azimuth + self.elevation) & np.logical_not(self.in_transition)
@@ -133,6 +141,14 @@ def packed(
     return Moment(decode, first_m + length_m * np.arange(stored.shape[1], dtype="f8"), packing)
 
 
+def lacking_number(kind: str, numbers: Collection[int], count: int = 0) -> str | None:
+    """The first that lacks among a file's numbered parts, of which it states `count`."""
+    gaps = {*range(min(numbers, default=0), max(numbers, default=0))}.difference(numbers)
+    if gaps:
+        return f"its {kind} {min(gaps)}"
+    return f"{count - len(numbers)} of its {count} {kind}s" if len(numbers) < count else None
+
+
 def between(lowest: float, highest: float, bits: int) -> Packing:
     """The packing in which 0 is no data, and the other numbers span these values."""
     gain = (highest - lowest) / (2**bits - 2)
@@ -149,6 +165,14 @@ def common_range_m(moments: Iterable[Moment]) -> Floats:
     far = max(it[-1] + _length_m(it) / 2 for it in ranges)
     first, end = (np.ceil((edge - finest[0]) / _length_m(finest)) for edge in (near, far))
     return finest[0] + _length_m(finest) * np.arange(first, end)
+
+
+def nyquist_of_pulses_m_s(wavelength_m: float, one_hz: ArrayLike, other_hz: ArrayLike) -> Floats:
+    """The Nyquist velocity of two pulse rates. One of them may be the other, 0 or NaN."""
+    low, high = np.fmin(one_hz, other_hz), np.fmax(one_hz, other_hz)
+    with np.errstate(divide="ignore", invalid="ignore"):
+        rate_hz = np.where((low > 0) & (low < high), high * low / (high - low), high)
+    return wavelength_m * rate_hz / 4
 
 
 def midway(start: ArrayLike, stop: ArrayLike) -> Floats:

@@ -16,7 +16,17 @@ import xarray as xr
 from stratus.decoding import FILLS, decoded, without_stale_range
 from stratus.netcdf import LOCK
 from stratus.radar.formats import nexrad
-from stratus.radar.volume import Floats, Moment, Packing, Sweep, Values, Volume
+from stratus.radar.volume import (
+    LIGHT_M_S,
+    MIN_NYQUIST_M_S,
+    Floats,
+    Moment,
+    Packing,
+    Sweep,
+    Values,
+    Volume,
+    nyquist_of_pulses_m_s,
+)
 from stratus.units import conversion, in_units, split_units
 
 #: The masks by which a sweep of a tree says why its reflectivity has gaps.
@@ -79,6 +89,8 @@ def sweep_nodes(tree: xr.DataTree) -> list[xr.DataTree]:
 def sweeps(node: xr.DataTree, tree: xr.DataTree) -> Iterator[Sweep]:
     """The sweeps of one group of a tree."""
     group, is_nexrad = node.to_dataset(), is_from_nexrad(tree)
+    if "frequency" in tree.variables and "frequency" not in group.variables:
+        group = group.assign_coords(frequency=tree["frequency"].variable)
     if "sweep_start_ray_index" not in group or group["sweep_start_ray_index"].ndim != 1:
         numbers = np.unique(group.get("sweep_number", np.nan))
         yield _sweep(group, tuple(int(it) for it in numbers if np.isfinite(it)), is_nexrad)
@@ -127,14 +139,31 @@ def _sweep(rays: xr.Dataset, numbers: tuple[int, ...], is_nexrad: bool) -> Sweep
             }
             decode = partial(_values, rays, str(name), packing)
             moments[str(name)] = Moment(decode, range_m, packing, about)
-    # xradar gives `None` if the file has none.
-    speeds = np.ravel(stated := rays.get("nyquist_velocity", np.nan)).astype("f8")
-    speeds *= conversion(split_units(stated)[1] or "m s-1", "m s-1") or 1
+    speeds = _nyquist_m_s(rays)
     if speeds.shape != azimuth.shape:
         speeds = np.fmax.reduce(speeds, initial=np.nan)
     moving = np.ravel(rays.get(IN_TRANSITION, 0)) == 1
     in_transition = moving if moving.shape == azimuth.shape else False
     return Sweep(numbers, azimuth, elevation, moments, _start(rays), speeds, in_transition)
+
+
+def _nyquist_m_s(rays: xr.Dataset) -> Floats:
+    """The stated Nyquist velocities, or else those that follow from the pulses."""
+
+    def stated(name: str, units: str) -> Floats:
+        # xradar gives `None` if the file has none.
+        values = np.ravel(variable := rays.get(name, np.nan)).astype("f8")
+        return values * (conversion(split_units(variable)[1] or units, units) or 1)
+
+    if ((speeds := stated("nyquist_velocity", "m s-1")) >= MIN_NYQUIST_M_S).any():
+        return speeds
+    is_fixed = np.ravel(rays.get("prt_mode", "")).astype(str).tolist() == ["fixed"]
+    with np.errstate(divide="ignore", invalid="ignore"):
+        rate_hz = 1 / stated("prt", "s")
+        length_m = LIGHT_M_S / np.fmax.reduce(stated("frequency", "Hz"), initial=np.nan)
+    other_hz = rate_hz * (1 if is_fixed else stated("prt_ratio", "1"))
+    speeds = nyquist_of_pulses_m_s(length_m, rate_hz, other_hz)
+    return np.where(np.isfinite(speeds), speeds, np.nan)
 
 
 def _start(rays: xr.Dataset) -> np.datetime64:

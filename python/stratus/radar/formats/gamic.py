@@ -5,7 +5,16 @@ from typing import Any
 import numpy as np
 
 from stratus.radar.formats.hdf5 import attributes, numbered, own_attributes
-from stratus.radar.volume import Packing, Sweep, Volume, between, midway, packed, signed
+from stratus.radar.volume import (
+    Packing,
+    Sweep,
+    Volume,
+    between,
+    lacking_number,
+    midway,
+    packed,
+    signed,
+)
 
 _NAMES = {
     "Z": "DBZH", "ZH": "DBZH", "ZV": "DBZV", "UZ": "DBTH", "UH": "DBTH", "UZH": "DBTH",
@@ -16,8 +25,10 @@ _NAMES = {
 
 def read(file: Any) -> Volume:
     where = attributes("where", file)
-    sweeps = [_sweep(scan, number) for number, scan in numbered(file, "scan").items()]
-    return Volume(sweeps, [where.get(name, np.nan) for name in ("lat", "lon", "height")])
+    scans = numbered(file, "scan")
+    sweeps = [_sweep(scan, number) for number, scan in scans.items()]
+    lacking = lacking_number("scan", scans, int(attributes("what", file).get("sets", 0)))
+    return Volume(sweeps, [where.get(name, np.nan) for name in ("lat", "lon", "height")], lacking)
 
 
 def _sweep(scan: Any, number: int) -> Sweep:

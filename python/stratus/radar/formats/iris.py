@@ -114,7 +114,9 @@ def _task(product: bytes, ingest: bytes) -> _Task:
         raise NotImplementedError("its gates vary in length")
     single_m_s = prf_hz * wavelength_100um / 40_000
     # Two pulse rates, of 2:3, 3:4 or 4:5, multiply the Nyquist velocity by 2, 3 or 4.
-    nyquist_m_s = single_m_s * (1 + struct.unpack_from("<H", ingest, 768)[0])
+    # Any other flag stands for one rate.
+    (flag,) = struct.unpack_from("<H", ingest, 768)
+    nyquist_m_s = single_m_s * (1 + flag if flag <= 3 else 1)
     types = _TYPES | {
         3: ("VRADH", Packing(nyquist_m_s / 127, -128 * nyquist_m_s / 127, (0,))),
         4: ("WRADH", Packing(single_m_s / 256, 0, (0,))),

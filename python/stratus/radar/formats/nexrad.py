@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stratus.radar.formats.rays import Layout, Ray, volume_of
-from stratus.radar.volume import Packing, Volume
+from stratus.radar.volume import Packing, Volume, lacking_number
 
 _VOLUME_HEADER_BYTES, _LINK_HEADER_BYTES, _HEADERS_BYTES = 24, 12, 28
 #: Every message but 29 and 31 is padded to this size.
@@ -29,6 +29,8 @@ class _Radial(NamedTuple):
     status: int
     #: It counts from 1 in each elevation.
     number: int
+    #: The elevation's number. It counts from 1 in each volume.
+    cut: int
     ray: Ray
 
 
@@ -42,11 +44,13 @@ def _lacking(radials: list[_Radial]) -> str | None:
     if not radials or radials[0].status != _VOLUME_START:
         return "the start of its volume"
     due = 1
-    for status, number, ray in radials:
+    for status, number, _, ray in radials:
         if number != due:
             return f"ray {due} of an elevation, which is due before {ray.time}"
         due = 1 if status in (_ELEVATION_END, _VOLUME_END) else number + 1
-    return None if radials[-1].status == _VOLUME_END else "the end of its volume"
+    if radials[-1].status != _VOLUME_END:
+        return "the end of its volume"
+    return lacking_number("elevation", {it.cut for it in radials})
 
 
 def _unpacked(rest: memoryview) -> memoryview:
@@ -82,7 +86,7 @@ def _radials(rest: memoryview) -> Iterator[_Radial]:
 
 def _message_31(body: memoryview) -> _Radial:
     time_ms, day, number, azimuth = struct.unpack_from(">4xIHHf", body)
-    status, elevation, blocks = struct.unpack_from(">B2xf2xH", body, 21)
+    status, cut, elevation, blocks = struct.unpack_from(">BBxf2xH", body, 21)
     position, nyquist_m_s, layouts, stored = _NOWHERE, np.nan, {}, {}
     for at in filter(None, struct.unpack_from(f">{blocks}I", body, 32)):
         label = struct.unpack_from("4s", body, at)[0].decode()
@@ -101,11 +105,11 @@ def _message_31(body: memoryview) -> _Radial:
                 stored[name] = np.frombuffer(body, f">u{bits // 8}", gates, at + 28)
     time = _time(day, time_ms)
     ray = Ray(0, azimuth, elevation, time, position, nyquist_m_s, layouts, stored)
-    return _Radial(status, number, ray)
+    return _Radial(status, number, cut, ray)
 
 
 def _message_1(body: memoryview) -> _Radial:
-    time_ms, day, azimuth, number, status, elevation = struct.unpack_from(">IH2x3Hh", body)
+    time_ms, day, azimuth, number, status, elevation, cut = struct.unpack_from(">IH2x3HhH", body)
     # The range of the first gate, the length and the count: of reflectivity and Doppler in turn.
     geometry = struct.unpack_from(">2h4H", body, 18)
     *pointers, resolution, nyquist = struct.unpack_from(">4H16xh", body, 36)
@@ -122,7 +126,7 @@ def _message_1(body: memoryview) -> _Radial:
             stored[name] = np.frombuffer(body, "u1", gates, at)
     angles = azimuth * 360 / 2**16, elevation * 360 / 2**16
     ray = Ray(0, *angles, _time(day, time_ms), _NOWHERE, nyquist / 100, layouts, stored)
-    return _Radial(status, number, ray)
+    return _Radial(status, number, cut, ray)
 
 
 def _packing(scale: float, zero: float) -> Packing:

@@ -14,6 +14,7 @@ from stratus.radar.formats import odim_codes
 from stratus.radar.formats.hdf5 import attributes, numbered, own_attributes
 from stratus.radar.quantities import VELOCITY
 from stratus.radar.volume import (
+    LIGHT_M_S,
     MIN_NYQUIST_M_S,
     Floats,
     Moment,
@@ -21,12 +22,15 @@ from stratus.radar.volume import (
     Sweep,
     Volume,
     instant,
+    lacking_number,
     midway,
+    nyquist_of_pulses_m_s,
     packed,
     signed,
 )
 
 _POLAR_OBJECTS = ("PVOL", "SCAN", "AZIM", "ELEV", "RAY")
+_MAX_WAVELENGTH_M = 0.25
 
 
 def read(file: Any, undetect: odim_codes.Undetect) -> Volume:
@@ -49,7 +53,12 @@ def read(file: Any, undetect: odim_codes.Undetect) -> Volume:
     for number, dataset in datasets.items():
         _add(sweeps, _sweep(file, dataset, number - 1, restored))
     where = attributes("where", file)
-    return Volume(sweeps, [where.get(name, np.nan) for name in ("lat", "lon", "height")])
+    # A file of one scan states the count of the volume that it belongs to.
+    count = attributes("how", file).get("scan_count", 0) if kind == "PVOL" else 0
+    lacking = lacking_number("dataset", [0, *datasets]) or lacking_number(
+        "sweep", range(len(sweeps)), int(count)
+    )
+    return Volume(sweeps, [where.get(name, np.nan) for name in ("lat", "lon", "height")], lacking)
 
 
 def _add(sweeps: list[Sweep], new: Sweep) -> None:
@@ -77,12 +86,12 @@ def _sweep(file: Any, dataset: Any, number: int, restored: Callable[..., Packing
     )
     rays = int(where["nrays"])
     moments: dict[str, Moment] = {}
-    nyquist_m_s = how.get("NI", _nyquist_of_pulses_m_s(how))
+    nyquist_m_s = _nyquist_m_s(how)
     for data in parts:
         name, moment = _moment(file, dataset, data, rays, restored)
         moments.setdefault(name, moment)
         if name in VELOCITY:
-            nyquist_m_s = attributes("how", data).get("NI", nyquist_m_s)
+            nyquist_m_s = _nyquist_m_s(how | attributes("how", data))
     start: np.datetime64 = np.datetime64("NaT", "s")
     if len(digits := f"{what.get('startdate')}{what.get('starttime')}") == 14 and digits.isdigit():
         start = instant(int(digits[:4]), *(int(digits[at : at + 2]) for at in range(4, 14, 2)))
@@ -90,13 +99,19 @@ def _sweep(file: Any, dataset: Any, number: int, restored: Callable[..., Packing
     return Sweep((number,), *angles, moments, start, nyquist_m_s)
 
 
-def _nyquist_of_pulses_m_s(how: dict[str, Any]) -> float:
-    """The Nyquist velocity that follows from the wavelength, and from one or two pulse rates."""
-    given = (how.get(name, 0) for name in ("wavelength", "highprf", "lowprf"))
-    length_cm, high_hz, low_hz = (it if isinstance(it, int | float) else 0 for it in given)
-    rate_hz = high_hz * low_hz / (high_hz - low_hz) if 0 < low_hz < high_hz else high_hz
-    # Some files have the wavelength in metres.
-    return speed if (speed := length_cm * rate_hz / 400) >= MIN_NYQUIST_M_S else np.nan
+def _nyquist_m_s(how: dict[str, Any]) -> float:
+    """The stated Nyquist velocity, or else the one that follows from the pulses, or NaN."""
+    given = (how.get(name, 0) for name in ("NI", "wavelength", "frequency", "highprf", "lowprf"))
+    stated, length, frequency_hz, *rates_hz = (
+        it if isinstance(it, int | float) else 0 for it in given
+    )
+    if stated >= MIN_NYQUIST_M_S:
+        return stated
+    # Version 2.4 has the frequency. A wavelength should be in cm, but some files have metres.
+    length_m = length if length < _MAX_WAVELENGTH_M else length / 100
+    length_m = length_m or (LIGHT_M_S / frequency_hz if frequency_hz else 0)
+    speed = float(nyquist_of_pulses_m_s(length_m, *rates_hz))
+    return speed if speed >= MIN_NYQUIST_M_S else np.nan
 
 
 def _moment(

@@ -34,7 +34,9 @@ def stated_packing(what: dict[str, Any], kind: np.dtype) -> Packing:
     packing = _with_code(what, undetect)
     if undetect is None and kind.kind == "u":
         return packing._replace(empty=(*packing.empty, 0))
-    return packing._replace(clear=None) if undetect == nodata else packing
+    return packing._replace(
+        clear=None if undetect == nodata else undetect, is_masked_by_xradar=nodata is not None
+    )
 
 
 def restored_packing(what: dict[str, Any], undetect: Undetect, sweeps: Iterable[Any]) -> Packing:
@@ -50,12 +52,21 @@ def restored_packing(what: dict[str, Any], undetect: Undetect, sweeps: Iterable[
         counts.update(dict(zip(*np.unique(stored[...], return_counts=True), strict=True)))
     packing = _with_code(what, 0)
     if packing[:2] in _NEXRAD_PACKINGS:
-        return Packing(*packing[:2], (*packing.empty, *nexrad.CODES.empty), *nexrad.CODES[3:])
-    # A lost code fills most gates that have no echo, so no measurement is commoner.
-    if any(count > counts[0] for number, count in counts.items() if number not in packing.empty):
+        return Packing(*packing[:2], (*packing.empty, *nexrad.CODES.empty), *nexrad.CODES[3:5])
+    others = np.array([counts[it] for it in sorted(counts) if it not in packing.empty], "i8")
+    # A lost code fills most gates that have no echo, so no measurement is commoner. If 0 is
+    # `nodata`, its count shows nothing, and no other number may stand out as a code does.
+    if (others > counts[0]).any() or (what.get("nodata") == 0 and _stands_out(others)):
         raise _refusal(name)
     # Converters keep `nodata`, so a 0 beside it was the source's `undetect`.
     return packing if what.get("nodata") else packing._replace(clear=None)
+
+
+def _stands_out(counts: np.ndarray) -> bool:
+    """Whether a common number is far commoner than the next higher one and the next lower one."""
+    padded = np.pad(counts, 1)
+    beside = np.maximum(padded[:-2], padded[2:])
+    return bool(((counts > 2 * beside) & (counts > counts.sum() / 100)).any())
 
 
 def _with_code(what: dict[str, Any], undetect: float | None) -> Packing:

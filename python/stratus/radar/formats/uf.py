@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from stratus.radar.formats.rays import Layout, Ray, volume_of
-from stratus.radar.volume import Packing, Volume, instant
+from stratus.radar.volume import Packing, Volume, instant, lacking_number
 
 #: Fortran may have put each record between two byte counts. The third word of a record is a small
 #: number, so it tells the byte order.
@@ -43,6 +43,8 @@ def read(content: bytes) -> Volume:
 
 def _lacking(rays: list[Ray], modes: dict[int, int]) -> str | None:
     """UF does not mark its end, but a last sweep that stops sooner than all others shows a cut."""
+    if gap := lacking_number("sweep", [it + 1 for it in modes]):
+        return gap
     last, turns = rays[-1].sweep, []
     for sweep, run in itertools.groupby(rays, lambda it: it.sweep):
         if modes[sweep] == modes[last]:
@@ -92,10 +94,15 @@ def _ray(record: memoryview, order: str) -> Ray:
             first_m += length_m / 2
         name = _NAMES.get(label.decode(), label.decode())
         name = label.decode() if name in layouts else name
-        layouts[name] = Layout(Packing(1 / scale, 0, (missing,)), first_m, length_m)
+        layouts[name] = Layout(
+            Packing(1 / scale, 0, (missing,), is_masked_by_xradar=True), first_m, length_m
+        )
         stored[name] = np.frombuffer(record, f"{order}i2", gates, 2 * (data - 1))
         if label.startswith(b"V") and data > header + 19:
             nyquist_m_s = at(header + 19, "h")[0] / scale
+    # `VE` is the unfolded velocity beside `VR`. Alone, it is also Radx's name for the measured one.
+    if "VRADDH" in layouts and "VRADH" not in layouts:
+        layouts["VRADH"], stored["VRADH"] = layouts.pop("VRADDH"), stored.pop("VRADDH")
     position = latitude, longitude, altitude
     return Ray(
         sweep - 1,
