@@ -816,6 +816,9 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [7305](7305-radar-files-that-cannot-tell.md) ODIM's lost `undetect`, UF cut between sweeps, and rays in transition gave wrong rows
 - [7306](7306-azimuths-and-units-were-assumed.md) IODA's azimuths, and the units of observed values, were assumed
 - [7307](7307-a-wrong-old-filter-ran-on.md) `cluster.open` ran an old filter that is known to be wrong
+- [11201](11201-sound-velocities-were-unfolded.md) Sound radial velocities were unfolded on a guess
+- [11202](11202-folds-passed-with-no-nyquist-velocity.md) Folds passed if no Nyquist velocity was stated
+- [11203](11203-radar-files-showed-what-they-lacked.md) Radar files showed what they lacked, and were not heeded
 - [11300](11300-on-icons-grids-a-row-went-to-a-cell-that-was-not-its-nearest.md) On ICON's grids, a row went to a cell that was not its nearest
 - [11301](11301-a-full-disk-ruined-a-member-file-or-crashed-the-process-that-wrote-it.md) A full disk ruined a member file, or crashed the process that wrote it
 - [11303](11303-a-repeated-write-changed-the-winds-on-edges-again.md) A repeated write changed the winds on edges again

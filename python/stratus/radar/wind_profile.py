@@ -148,7 +148,7 @@ def _noise(patches: Patches) -> Floats:
 def _covariance(one: Patches, other: Patches, paired: bool = False) -> Floats:
     """Of the radial velocities of each patch and each other one, or only the one at its place."""
     if not paired:
-        one = Patches(*(it[:, None] for it in one))
+        one = one.at(np.arange(len(one.echo))[:, None])
     shear = [_SHEAR_M_S + _SHEAR_PER_KM * _in_troposphere(it) for it in (one, other)]
     above_km = abs(one.height_km - other.height_km)
     alike = np.exp(-above_km / _SHEAR_DEPTH_KM)
