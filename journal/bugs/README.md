@@ -745,6 +745,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [6734](6734-a-linked-file-loses-its-partition.md) A link in `day=4` to a file of `day=3` is left out if their parent is ingested
 - [7201](7201-equal-reading-is-dropped.md) A reading with no id that equals an earlier cycle's is acknowledged and never applied
 - [7202](7202-a-folder-is-not-its-files.md) `ingest` leaves out a CSV file beside a Parquet file, and counts the rows that a Delta table has overwritten
+- [11210](11210-a-wide-row-took-minutes-to-send.md) A wide row took minutes to send
 - [11510](11510-a-list-of-tags-was-read-as-times.md) A list of tags was read as a list of times
 - [11511](11511-an-index-before-an-axis-gave-another-cell.md) An index before the start of an axis gave another cell
 
@@ -819,6 +820,12 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11201](11201-sound-velocities-were-unfolded.md) Sound radial velocities were unfolded on a guess
 - [11202](11202-folds-passed-with-no-nyquist-velocity.md) Folds passed if no Nyquist velocity was stated
 - [11203](11203-radar-files-showed-what-they-lacked.md) Radar files showed what they lacked, and were not heeded
+- [11204](11204-ragged-readings-counted-at-every-station.md) In ragged files, every reading counted at every station
+- [11205](11205-labels-of-columns-were-dropped.md) Labels of columns were read for one purpose and dropped for the next
+- [11206](11206-stored-types-were-taken-for-their-numbers.md) Periods, Spark's dates and Polars' categories were misread
+- [11207](11207-lost-zarr-chunks-were-data.md) Lost Zarr chunks and shards were data
+- [11208](11208-what-a-csv-file-skipped-was-not-read.md) What was skipped in a CSV file was not read
+- [11209](11209-one-fast-row-hid-a-files-folds.md) One fast row hid the folds of an observation file
 - [11300](11300-on-icons-grids-a-row-went-to-a-cell-that-was-not-its-nearest.md) On ICON's grids, a row went to a cell that was not its nearest
 - [11301](11301-a-full-disk-ruined-a-member-file-or-crashed-the-process-that-wrote-it.md) A full disk ruined a member file, or crashed the process that wrote it
 - [11303](11303-a-repeated-write-changed-the-winds-on-edges-again.md) A repeated write changed the winds on edges again

@@ -21,8 +21,11 @@ class Csv:
         columns: The header's name for each column that it names otherwise: `{"t": "TMP"}`.
         times: For each column of times that are not ISO 8601, a format of `strptime` or CF units:
             `{"time": "%d/%m/%Y %H:%M"}`, `"days since 1899-12-30"` or `"seconds"`.
+        timezone: The zone of dates that have none, such as "America/Chicago" or "-06:00". The
+            default is UTC, but a file that names another zone outside its rows needs this.
         missing: What stands for a missing value, beside an empty cell, `NA`, `NaN` and the like.
-            Until it is stated, a lone value such as -999 is refused.
+            A lone value such as -999 or 9999.9 is refused unless it is stated. An empty list, or
+            one with "NA", says that all other numbers are values.
         skip_after_header: How many rows below the header are not data, such as a row of units.
         notes: Whether to "skip" or "keep" rows that begin with `#`, or with a cell such as `Total`.
     """
@@ -34,6 +37,7 @@ class Csv:
     encoding: str = "utf-8"
     columns: Mapping[str, str] = field(default_factory=dict)
     times: Mapping[str, str] = field(default_factory=dict)
+    timezone: str | None = None
     missing: Sequence[str | float] | None = None
     skip_after_header: int = 0
     notes: Literal["skip", "keep"] | None = None
@@ -52,17 +56,26 @@ class Csv:
             codecs.lookup(self.encoding)
         except LookupError as error:
             raise InvalidError(f"Python knows no encoding {self.encoding!r}.") from error
+        if self.timezone is not None and not _is_zone(self.timezone):
+            raise InvalidError(f"{self.timezone!r} is no zone such as 'Europe/Paris' or '+01:00'.")
 
     def __fspath__(self) -> str:
         return os.fspath(self.path)
 
 
+def _is_zone(name: str) -> bool:
+    import pyarrow as pa
+    import pyarrow.compute as pc
+
+    try:
+        return bool(pc.assume_timezone(pa.array([0], pa.timestamp("s")), name))
+    except (TypeError, pa.ArrowException):
+        return False
+
+
 def advice(option: str, value: object, column: str | None = None) -> str:
     """How to give an option, in Python and on the command line."""
     in_python = {column: value} if column else value
-    words = (
-        f"{column} {value!r}" if column else repr(value[0] if isinstance(value, list) else value)
-    )
-    return (
-        f"`stratus.Csv(path, {option}={in_python!r})` or `--csv-{option.replace('_', '-')} {words}`"
-    )
+    flag = f"--csv-{option.replace('_', '-')}" + (f" {column}" if column else "")
+    words = " ".join(f"{flag} {it!r}" for it in (value if isinstance(value, list) else [value]))
+    return f"`stratus.Csv(path, {option}={in_python!r})` or `{words}`"

@@ -3,7 +3,6 @@
 import functools
 import math
 import re
-from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -16,7 +15,7 @@ from stratus.errors import InvalidError
 _SPELLINGS = {
     r"_per_": " per ",
     r" \*\* ": "^",
-    r"^deg(?:ree)?s? (C|F|K|Celsius)$": r"degree_\1",
+    r"^(?i:deg(?:ree)?s?) ?(C|F|K|Celsius)$": r"degree_\1",
     r"^degs?_?(north|east|N|E)$|\bdegs?\b": "degree",
     r"(?i)^dbz$": "dBZ",
     r"^dimensionless$": "1",
@@ -40,6 +39,7 @@ def split_units(values: Any) -> tuple[Any, str | None]:
             if hasattr(values, "chunks") and hasattr(values, "attrs")
             else None
         )
+        stored = stored.decode(errors="replace") if isinstance(stored, bytes) else stored
         return values, getattr(values, "units", stored) if hasattr(values, "dtype") else None
     if hasattr(empty_part(values), "magnitude"):
         plain, units = split_units(values.data)
@@ -87,17 +87,12 @@ def affine_conversion(units: str, wanted: str) -> tuple[float, float] | None:
     return (1 if math.isclose(one - zero, 1) else float(one - zero)), float(zero)
 
 
-def check_like_fields(table: Any, fields: Mapping[str, Mapping[str, Any]]) -> None:
-    """Raises if a column is labelled with other units than the state's field of its name."""
-    columns = table.to_dataset() if is_labelled(table) and getattr(table, "name", None) else table
-    for name in fields.keys() & {*columns} if isinstance(columns, Mapping) else ():
-        own, wanted = split_units(columns[name])[1], fields[name].get("units")
-        is_comparable = own and wanted and is_labelled(columns[name])
-        if is_comparable and affine_conversion(str(own), str(wanted)) not in (None, (1, 0)):
-            raise InvalidError(
-                f"Column `{name}` is in {own}, but the state's `{name}` is in {wanted}. Convert "
-                "it. If the model expects that difference, drop the column's `units`."
-            )
+def is_units(text: str) -> bool:
+    """Whether a text is known as the name of some units."""
+    try:
+        return not (_parsed(text).is_unknown() or _parsed(text).is_no_unit())
+    except ValueError:
+        return False
 
 
 def in_seconds(values: NDArray[np.float64], units: str) -> NDArray[np.float64]:

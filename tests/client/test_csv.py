@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 import stratus
+from client.test_table_labels import rows as placed
 from stratus.client import batches, csv_files
 
 GRID = stratus.Grid.geographic([44, 45, 46], [4, 5, 6])
@@ -205,3 +206,83 @@ def test_station_ids_stay_text(tmp_path):
     (path := tmp_path / "a.csv").write_text(HEADER + FIRST)
     cells, labels = batches.positions(path, GRID)
     assert (cells.tolist(), labels["station"].to_pylist()) == ([[1.5, 1.25]], ["00123"])
+
+
+def test_rows_above_the_header_are_not_taken_for_a_title(read):
+    with pytest.raises(stratus.InvalidError, match="line 1: this looks like a row of data"):
+        read(FIRST + HEADER + SECOND)
+    assert read("# " + FIRST + CLEAN) == ROWS
+
+
+@pytest.mark.parametrize("code", ["9999.9", "999.9", "99.99", "99999", "-32768"])
+def test_a_usual_code_is_refused_until_it_is_stated_or_denied(read, code):
+    content = CLEAN.replace("-0.75", code) + FIRST.replace("12.25", "M")
+    with pytest.raises(stratus.InvalidError, match=f"line 3: {code} in column `t`.*'M', '{code}'"):
+        read(content, missing=["M"])
+    assert read(content, missing=["M", code])["t"] == [12.25, None, None]
+    assert read(content, missing=["M", "NA"])["t"] == [12.25, float(code), None]
+
+
+def test_a_pressure_is_no_code(read):
+    assert read(HEADER + FIRST.replace("12.25", "999.9"))["t"] == [999.9]
+    assert read(CLEAN.replace("12.25", "999.9").replace("-0.75", "1013"))["t"] == [999.9, 1013]
+
+
+@pytest.mark.parametrize(
+    ("content", "options"),
+    [
+        ("y,x,height,t\n,,{},K\n", {"skip_after_header": 1}),
+        ("y,x,height,t\nRow,Column,Height,Air\n,,({} MSL),K\n", {"skip_after_header": 2}),
+        ("cells,cells,{},K\ny,x,height,t\n", {}),
+        ("y,x,alt [{}],t\n", {"columns": {"height": "alt [{}]"}}),
+        ("y,x,alt_{},t\n", {"columns": {"height": "alt_{}"}}),
+    ],
+)
+@pytest.mark.parametrize(("units", "height"), [("ft", 3000), ("km", 0.9144), ("m", 914.4)])
+def test_the_units_of_a_height_are_obeyed(content, options, units, height, tmp_path):
+    (path := tmp_path / "a.csv").write_text(content.format(units) + f"1,1,{height},280\n")
+    columns = {name: it.format(units) for name, it in options.get("columns", {}).items()}
+    table = stratus.Csv(path, **options | {"columns": columns})
+    assert placed(table, units="K")["z"] == [pytest.approx(0.9144)]
+
+
+@pytest.mark.parametrize(
+    ("top", "complaint"),
+    [
+        ("y,x,height,t\n,,m,degC\n", "`t` is in degC"),
+        ("y,x,height,t\n,,m AGL,K\n", "not above sea level"),
+        ("# t in Fahrenheit\ny,x,height,t\n-,-,-,-\n", "`t` is in Fahrenheit"),
+        ("# Heights are in feet\ny,x,height,t\n-,-,-,-\n", "`height` is in feet"),
+    ],
+)
+def test_other_units_that_a_file_states_have_it_refused(top, complaint, tmp_path):
+    (path := tmp_path / "a.csv").write_text(top + "1,1,10,7\n")
+    with pytest.raises(stratus.InvalidError, match=complaint):
+        placed(stratus.Csv(path, skip_after_header=1), units="K")
+
+
+@pytest.mark.parametrize(
+    "title", ["# Time zone: America/Chicago", "All times CDT", "# tz=-5", "Logger (GMT-05:00)"]
+)
+def test_a_file_that_names_a_time_zone_needs_it_stated(read, title):
+    content = f"{title}\n" + with_times("2026-05-01T07:00", "2026-05-13T01:00")
+    with pytest.raises(stratus.InvalidError, match=r"have no time zone.*--csv-timezone"):
+        read(content)
+    for zone in "America/Chicago", "-05:00":
+        assert read(content, timezone=zone) == ROWS
+    assert read(content, timezone="-05:00", times={"time": "%Y-%m-%dT%H:%M"}) == ROWS
+    assert read(f"{title}\n" + with_times("2026-05-01T12:00Z", "2026-05-13T06:00Z")) == ROWS
+    with pytest.raises(stratus.InvalidError, match=r"line 4: .* as the clocks of America/Chicago"):
+        read(content.replace("05-13", "11-01"), timezone="America/Chicago")
+
+
+@pytest.mark.parametrize(
+    "title", ["# Time zone: UTC", "timezone,utc_offset\nGMT,0", "Exported at 09:00 CDT", "t at 2 m"]
+)
+def test_a_title_that_contradicts_nothing_is_skipped(read, title):
+    assert read(f"{title}\n{CLEAN}") == ROWS
+
+
+def test_the_usual_spellings_of_degrees_are_taken(read):
+    content = HEADER + "-,UTC,deg N,(°E),Avg,count\n" + FIRST + SECOND
+    assert read(content, skip_after_header=1) == ROWS

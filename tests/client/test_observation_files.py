@@ -421,6 +421,12 @@ def test_folded_velocities_in_a_file_of_observations_are_refused(tmp_path, name)
     with pytest.raises(stratus.InvalidError, match="folded at 16 m/s"):
         read(path)
     assert len(read(path, folded="keep")) == 360
+    write(rows | {"value": np.where(np.arange(360) == 90, true, (true + 16) % 32 - 16)}, path)
+    with pytest.raises(stratus.InvalidError, match="folded at 16 m/s"):
+        read(path)
+    # The wind turns round within 15 degrees, but passes through all speeds between.
+    write(rows | {"value": 15 * np.sin(12 * azimuth)}, path)
+    assert len(read(path)) == 360
 
 
 @pytest.mark.parametrize("follows_gsi", [False, True])
@@ -434,3 +440,20 @@ def test_beams_that_meet_at_one_radar_show_where_their_azimuths_count_from(tmp_p
     with netCDF4.Dataset(path, "a") as file:
         file.delncattr("stratus_azimuths")
     np.testing.assert_allclose(read(path).east, beams["east"], atol=1e-6)
+
+
+@pytest.mark.parametrize("choice", ["SI", "file"])
+def test_errors_and_predictions_get_the_units_of_their_values(tmp_path, choice):
+    rows = {"kind": ["pressure_at_station"], "time": 0, "latitude": 35, "longitude": -97}
+    write(rows | {"value": 97_000, "variance": 1.44, "hx": [[971.0]]}, path := tmp_path / "a.nc")
+
+    def read_with(**units):
+        with netCDF4.Dataset(path, "a") as file:
+            for group, own in units.items():
+                file[f"{group}/pressure_at_station"].units = own
+        return read(path, units=choice)
+
+    found = read_with(ObsValue="Pa", ObsError="hPa", hofx0_1="hPa")
+    np.testing.assert_allclose([found.variance[0], found.hx[0][0]], [14_400, 97_100], rtol=1e-6)
+    with pytest.raises(stratus.InvalidError, match="ObsError/pressure_at_station is in K"):
+        read_with(ObsError="K")

@@ -1,6 +1,9 @@
 """What would give a wrong answer is refused by a simulation, and by the command that runs one."""
 
 import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import xarray as xr
 from click.testing import CliRunner
@@ -9,6 +12,7 @@ import stratus
 from client import radar_files
 from client.test_radar_folds import DBZ, along, folded
 from stratus.cli.run import run
+from stratus.client.transport import Request
 from stratus.models import letkf
 
 JOB = f"""
@@ -50,3 +54,33 @@ def test_an_old_filter_that_is_known_to_be_wrong_does_not_run_on(cluster, name, 
     with pytest.raises(stratus.ConflictError, match="counts a row twice"):
         (sim := cluster.open(name)).run(1)
     assert sim.committed == 0
+
+
+def test_sparks_dates_keep_their_years_and_periods_are_refused(cluster, name, tmp_path):
+    model = stratus.Model({"time": "f8"}, {"time": "f8"}, {"add": stratus.Sum()})
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit(int(obs.x), add=obs.time)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.time = total.add
+
+    sim = cluster.simulation(name, model, {"time": 0}, shape=(2,))
+    dates = np.array(["1659-01-01", "2300-01-01"], "M8[s]")
+    table, path = pa.table({"x": [0, 1], "time": dates}), tmp_path / "spark.parquet"
+    pq.write_table(table, path, use_deprecated_int96_timestamps=True, store_schema=False)
+    sim.observe(path, id="read by a node")
+    for state in sim.run(until=1), stratus.reference(model, {"time": [0, 0]}, [(1, path)], until=1):
+        assert state.time.values.tolist() == dates.astype("i8").tolist()
+
+    pd.DataFrame({"x": [0], "time": pd.PeriodIndex(["2026-05"], freq="M")}).to_parquet(path)
+    request = Request(
+        "POST",
+        f"/v1/simulations/{name}/batches/months",
+        (memoryview(path.read_bytes()),),
+        kind="batch",
+    )
+    with pytest.raises(stratus.InvalidError, match=r"'time' has the type pandas\.period"):
+        cluster._transport.send(request)

@@ -17,6 +17,7 @@ _OPTIONS: dict[str, dict[str, Any]] = {
     "encoding": {"metavar": "NAME", "default": "utf-8"},
     "columns": _PAIRS | {"metavar": "NAME HEADER", "help": "A column with another name."},
     "times": _PAIRS | {"metavar": "NAME FORM", "help": "Such as '%d/%m/%Y %H:%M', or seconds."},
+    "timezone": {"metavar": "ZONE", "help": "Of dates that have none.  [default: UTC]"},
     "missing": {
         "metavar": "CODE",
         "multiple": True,

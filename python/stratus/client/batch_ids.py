@@ -48,7 +48,7 @@ def _spelt(column: Any) -> Any:
         if not isinstance(column, pa.Array | pa.ChunkedArray):
             column = pa.array(np.asarray(column, object), from_pandas=True)
         if pa.types.is_dictionary(column.type):
-            column = _without_dictionary(column)
+            column = without_dictionary(column)
         if "string" in str(column.type):
             column = column.cast(pa.large_string())
         elif not pa.types.is_decimal(column.type):
@@ -132,7 +132,7 @@ def _are_equal(given: Iterable[Any], converted: Iterable[Any]) -> bool:
 def _of_arrow(name: str, column: Any) -> Iterator[Any]:
     kind, types = column.type, pa.types
     if types.is_dictionary(kind):
-        return _of_arrow(name, _without_dictionary(column))
+        return _of_arrow(name, without_dictionary(column))
     if isinstance(kind, pa.BaseExtensionType):
         return _of_extension(name, column)
     missing = np.asarray(column.is_null()) if column.null_count else np.zeros(len(column), bool)
@@ -153,7 +153,7 @@ def _of_arrow(name: str, column: Any) -> Iterator[Any]:
     return _of_objects(name, column.to_pylist())
 
 
-def _without_dictionary(column: Any) -> Any:
+def without_dictionary(column: Any) -> Any:
     """Arrow's own cast fails for the intervals of `pandas.cut`, and for views of strings."""
     kind = column.type.value_type
     plain = {"string_view": pa.large_string(), "binary_view": pa.large_binary()}.get(str(kind))

@@ -16,7 +16,8 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client.batch_ids import default_id
-from stratus.client.column_types import degree_columns, spelt_like, usable_types
+from stratus.client.column_labels import is_plain
+from stratus.client.column_types import spelt_like, usable_types
 from stratus.client.columns import (
     PLACE,
     as_dataset,
@@ -24,6 +25,7 @@ from stratus.client.columns import (
     flattened,
     model_table,
     named_columns,
+    second_places,
 )
 from stratus.client.members import vector_sizes
 from stratus.client.table_files import InputFile, Rows, open_parquet, reading
@@ -91,7 +93,8 @@ def _is_ready(file: InputFile, content: bytes | None, fields: Collection[str], g
     # A node would take Parquet's durations for plain integers, and knows only some decimals.
     needs_cast = any(pa.types.is_duration(it) or pa.types.is_decimal(it) for it in used)
     names = {*schema.names}
-    is_placed = {*grid.axes} <= names and not degree_columns(names, grid)
+    needs_cast |= not all(is_plain(column) for column in schema if column.name in fields)
+    is_placed = {*grid.axes} <= names and not second_places(names, fields, grid)
     return is_placed and names.isdisjoint(vector_sizes(fields)) and not needs_cast
 
 
@@ -256,9 +259,7 @@ def first_rows(body: Pieces, count: int) -> pa.Table:
     buffer = joined(body)
     if body[0][:4] != b"PAR1":
         return pa.ipc.open_stream(buffer).read_all().slice(0, count)
-    import pyarrow.parquet as pq
-
-    file = pq.ParquetFile(pa.BufferReader(buffer))
+    file = open_parquet(Path(), buffer)
     return pa.Table.from_batches(itertools.islice(file.iter_batches(count), 1), file.schema_arrow)
 
 

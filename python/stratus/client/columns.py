@@ -1,7 +1,6 @@
 """Finds a model's columns in any kind of table, and converts its places to cells."""
 
 import contextlib
-import re
 from collections import Counter
 from collections.abc import Collection, Mapping
 from decimal import Decimal
@@ -10,7 +9,9 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from stratus.client import altitudes, coordinates, members
+from stratus.client import coordinates, members, ragged
+from stratus.client.batch_ids import without_dictionary
+from stratus.client.column_labels import check_height, check_units, of_arrow, with_times_decoded
 from stratus.client.column_types import degree_columns, takes_levels
 from stratus.decoding import CODING, decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError
@@ -18,6 +19,7 @@ from stratus.grid import AXES, TOLERANCE, Grid
 from stratus.mesh import Mesh, mesh_of
 from stratus.mesh.rows import columns as columns_on_mesh
 from stratus.units import conversion, in_units, split_units
+from stratus.zarr_chunks import require_chunks
 
 PLACE = ("latitude", "longitude", "height")
 #: The columns that can give a vertical position in the units of the grid's levels.
@@ -28,7 +30,7 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
     columns = named_columns(observations, fields, grid)
     for name, size in members.vector_sizes(fields).items():
         if name in columns:
-            _check_units(name, columns[name], grid)
+            check_units(name, columns[name], grid)
             columns |= members.columns(name, columns[name], size)
     # A model that has a place as a field gets it in the units by which the row was placed.
     is_placed = grid.crs or grid.levels or grid.heights is not None
@@ -40,7 +42,7 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
         and conversion(split_units(columns.get(name))[1] or wanted, wanted) not in (None, 1)
     }
     for name in (columns.keys() & fields) - converted.keys():
-        _check_units(name, columns[name], grid)
+        check_units(name, columns[name], grid)
     for name in columns.keys() & {*PLACE, *VERTICAL}:
         if _has_objects(columns[name]):
             columns[name] = _array(name, columns[name], _is_integer(name, fields))
@@ -59,7 +61,8 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
         if name not in columns and name not in AXES[: -len(grid.shape)]:
             other = " Or give `latitude` and `longitude`." if name in AXES else ""
             raise InvalidError(f"The batch has no column `{name}`. It has {list(columns)}.{other}")
-    arrays = {n: _array(n, columns[n], _is_integer(n, fields)) for n in fields if n in columns}
+    used = {name: with_times_decoded(name, columns[name]) for name in fields if name in columns}
+    arrays = {name: _array(name, it, _is_integer(name, fields)) for name, it in used.items()}
     if len({len(array) for array in arrays.values()}) > 1:
         lengths = ", ".join(f"{name} has {len(array)}" for name, array in arrays.items())
         raise InvalidError(f"A batch's columns must be equally long, but {lengths}.")
@@ -67,33 +70,49 @@ def model_table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Ta
 
 
 def _check_agreement(columns: Mapping[str, Any], fields: Collection[str], grid: Grid) -> None:
-    """Refuses a table that has both cells and degrees, unless they give the same places."""
-    if "x" not in columns or mesh_of(grid) or not (names := degree_columns(columns, grid)):
+    """Refuses a table that gives its places both in cells and otherwise, unless the two agree."""
+    names = [] if mesh_of(grid) else [*second_places(columns, fields, grid)]
+    if not names:
         return
-    for axis in columns.keys() & grid.axes:
-        _check_units(axis, columns[axis], grid)
-    # A model's own `height` may have any meaning.
-    is_altitude = "z" in grid.axes and not grid.vertical and "height" in columns.keys() - {*fields}
+    degrees = [it for it in names if it not in VERTICAL]
+    for axis in columns.keys() & (grid.axes if degrees else ["z"]):
+        check_units(axis, columns[axis], grid)
     try:
-        place = [floats(it, columns[it], "degrees") for it in names.values()]
-        wanted = grid.horizontal_cells(*place)
-        if is_altitude and columns.get("z") is not None:
-            wanted["z"] = grid.vertical_cells(floats("height", columns["height"], "m"), **wanted)
-        given = {axis: floats(axis, columns[axis]) for axis in wanted if axis in columns}
+        given = {axis: floats(axis, columns[axis]) for axis in grid.axes if axis in columns}
+        place = [floats(it, columns[it], "degrees") for it in degrees]
+        wanted = grid.horizontal_cells(*place) if degrees else {}
+        if names[-1] in VERTICAL:
+            level = columns[names[-1]]
+            level = level if split_units(level)[1] else floats(names[-1], level)
+            across = wanted or {axis: given[axis] for axis in "yx" if axis in given}
+            wanted = wanted | {"z": grid.vertical_cells(level, **across)}
     except InvalidError:
         return
     for axis, length, wraps in zip(grid.axes, grid.shape, grid.periodic, strict=True):
-        if axis not in given or given[axis].shape != wanted[axis].shape:
+        if axis not in given.keys() & wanted.keys() or given[axis].shape != wanted[axis].shape:
             continue
         apart = np.nan_to_num(given[axis] - wanted[axis], posinf=0, neginf=0)
         apart = (apart + length / 2) % length - length / 2 if wraps else apart
         if (is_elsewhere := abs(apart) > 0.5 + TOLERANCE).any():
-            row, others = is_elsewhere.argmax(), ["height"] if axis == "z" else [*names.values()]
+            row, others = is_elsewhere.argmax(), names[-1:] if axis == "z" else degrees
             raise InvalidError(
                 f"In row {row}, `{axis}` is {given[axis][row]:g}, but {others} give cell "
                 f"{wanted[axis][row]:.1f}. Drop the columns that are not its place. `z`, `y` and "
                 "`x` may be row numbers that xarray or pandas has added."
             )
+
+
+def second_places(names: Collection[str], fields: Collection[str], grid: Grid) -> list[str]:
+    """The columns that say where rows are, beside the positions in cells that are used."""
+    degrees = [*degree_columns(names, grid).values()] if "x" in names else []
+    if "z" not in names or "z" not in grid.axes:
+        return degrees
+    has_altitudes = not grid.vertical and (grid.crs or grid.levels or grid.heights is not None)
+    # Beside degrees, a height is used and z is not. A model's own column may have any meaning.
+    if has_altitudes and "height" in names:
+        return degrees + (["height"] if "x" in names and "height" not in fields else [])
+    has_level = takes_levels(grid) and "level" in names and "level" not in fields
+    return degrees + (["level"] if has_level else [])
 
 
 def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
@@ -103,7 +122,7 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
         raise InvalidError("The batch has a column `longitude` but no `latitude`.")
     uses_height = "z" in grid.axes and (is_geographic or "z" not in columns)
     if uses_height:
-        _check_height(columns.get("height"), is_altitude=bool(grid.crs and not grid.vertical))
+        check_height(columns.get("height"), is_altitude=bool(grid.crs and not grid.vertical))
     if grid.heights is not None:
         found = (
             grid.horizontal_cells(columns["latitude"], columns["longitude"])
@@ -132,16 +151,6 @@ def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
     return vertical
 
 
-def _check_height(height: Any, *, is_altitude: bool) -> None:
-    if coordinates.points_down(height):
-        raise InvalidError("Column `height` is a depth. Give metres above sea level.")
-    if is_altitude and is_labelled(height) and (meaning := altitudes.other_meaning(height)):
-        raise InvalidError(
-            f"Column `height` is not above sea level: its label is '{meaning}'. Convert it. If it "
-            "is above sea level, set its `standard_name` to 'altitude'."
-        )
-
-
 def _on_mesh(columns: Mapping[str, Any], mesh: Mesh) -> dict[str, np.ndarray]:
     """The slots and the triangles that follow from a table's geographic and vertical columns."""
     if not {"latitude", "longitude"} <= columns.keys():
@@ -150,7 +159,7 @@ def _on_mesh(columns: Mapping[str, Any], mesh: Mesh) -> dict[str, np.ndarray]:
         )
     level = columns.get("level" if mesh.vertical else "height")
     if len(mesh.shape) == 2 and not mesh.vertical:
-        _check_height(level, is_altitude=True)
+        check_height(level, is_altitude=True)
     return columns_on_mesh(mesh, columns["latitude"], columns["longitude"], level, columns.get("z"))
 
 
@@ -176,48 +185,32 @@ def _is_integer(name: str, fields: Collection[str]) -> bool:
     return isinstance(fields, Mapping) and str(fields.get(name)).startswith("i")
 
 
-def _check_units(name: str, column: Any, grid: Grid) -> None:
-    """Refuses a column that would need converting: a model declares no units to convert to."""
-    plain, units = split_units(column)
-    if name in AXES and (meaning := _physical_meaning(name, column, units, grid)):
-        raise InvalidError(
-            f"Column `{name}` is {meaning}, but positions count in cells. Convert it, or give "
-            "`latitude`, `longitude` and `height` instead."
-        )
-    if plain is not column:
-        raise InvalidError(
-            f"Column `{name}` is a quantity in {units}. Give plain numbers in the units that the "
-            "model expects, for example with `.m_as(...)`."
-        )
-
-
-def _physical_meaning(axis: str, column: Any, units: str | None, grid: Grid) -> str | None:
-    """What a position's labels say that it is, unless it may be a number of cells."""
-    if units and (
-        re.match(r"(?i)\s*(deg|rad|°)", str(units))
-        or any(conversion(units, kind) for kind in ("m", "Pa", "K"))
-    ):
-        return f"in {units}"
-    attributes = column.attrs if is_labelled(column) else {}
-    if coordinates.names_a_place(name := attributes.get("standard_name")):
-        return f"a {name}"
-    at = AXES.index(axis) - 3
-    if "spacing" in attributes and axis in grid.axes:
-        is_in_cells = (grid.origin[at], grid.spacing[at], attributes["spacing"]) == (0, 1, 1)
-        return None if is_in_cells else "a grid's coordinate"
-    return None
-
-
 def named_columns(observations: Any, fields: Collection[str], grid: Grid) -> dict[str, Any]:
     if hasattr(observations, "to_dataframe") and hasattr(observations, "coords"):
         dataset = as_dataset(observations)
-        names = degree_columns([k for k, v in dataset.variables.items() if v.ndim], grid).values()
-        if names and "x" in dataset.variables:
-            _check_agreement(flattened(dataset, [*grid.axes, *names], grid), fields, grid)
-        return flattened(dataset, fields, grid)
+        given = [k for k, v in dataset.variables.items() if v.ndim or k in (*AXES, *VERTICAL)]
+        if names := second_places(given, fields, grid):
+            places = flattened(dataset, [*grid.axes, *names], grid, are_places=True)
+            kept = places.keys() & {*grid.axes, *names}
+            _check_agreement({name: places[name] for name in kept}, fields, grid)
+        columns = flattened(dataset, fields, grid)
+        # These have not been broadcast, and have been compared already.
+        return {k: v for k, v in columns.items() if k not in VERTICAL or k not in names}
+    if hasattr(observations, "__arrow_c_stream__") and not hasattr(observations, "items"):
+        observations = pa.table(observations)
     pairs = column_pairs(observations)
+    names = [*degree_columns([name for name, _ in pairs], grid).values()]
+    used = {*fields, *members.vector_sizes(fields), *PLACE, *VERTICAL, *names}
+    if isinstance(observations, pa.Table):
+        pairs = [
+            (name, of_arrow(field, column) if name in used else column)
+            for field, (name, column) in zip(observations.schema, pairs, strict=True)
+        ]
+    for name, column in pairs:
+        if name in used:
+            require_chunks(name, column)
     for name, count in Counter(name for name, _ in pairs).items():
-        if count > 1 and name in (*fields, *PLACE, *VERTICAL):
+        if count > 1 and name in used:
             raise InvalidError(f"The batch has two columns named `{name}`.")
     if isinstance(observations, Mapping):
         columns = paired_by_label(dict(pairs), fields)
@@ -287,15 +280,23 @@ def as_dataset(labelled: Any) -> Any:
     return labelled if hasattr(labelled, "data_vars") else labelled.to_dataset()
 
 
-def flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, Any]:
+def flattened(
+    dataset: Any, fields: Collection[str], grid: Grid, are_places: bool = False
+) -> dict[str, Any]:
     """A Dataset's variables as columns, with their labels.
 
     Only the variables that the model uses are broadcast. An extra dimension of an unused variable
-    would otherwise repeat every observation.
+    would otherwise repeat every observation. `are_places` says that `fields` has no measurements.
     """
     import xarray as xr
 
-    for name, size in members.vector_sizes(fields).items():
+    source, vectors = dataset.encoding.get("source"), members.vector_sizes(fields)
+    measured = [it for it in (*fields, *vectors) if it in dataset.variables]
+    places = {*PLACE, *VERTICAL, *degree_columns(dataset.variables, grid).values()}
+    for name in {*measured, *places} & dataset.variables.keys():
+        require_chunks(name, dataset.variables[name], source)
+    dataset = ragged.expanded(dataset, measured)
+    for name, size in vectors.items():
         if name in dataset.variables:
             dataset = dataset.drop_vars(name).assign(members.columns(name, dataset[name], size))
     renamed = _long_names(dataset.variables, grid)
@@ -317,6 +318,8 @@ def flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, An
         wanted += [name for name in VERTICAL if name in dataset.variables]
     used = {name: dataset[name].variable for name in wanted if name in known}
     sizes = {d: n for d, n in dataset.sizes.items() if any(d in v.dims for v in used.values())}
+    if not are_places:
+        _check_spanned(used, sizes)
     columns = {str(name): variable for name, variable in dataset.variables.items()}
     for name, variable in used.items():
         # Broadcasting would drop the mask of a lazy array. Loading turns it into NaN.
@@ -324,6 +327,19 @@ def flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, An
         values = loaded.set_dims(sizes).data.ravel()
         columns[name] = xr.Variable("row", values, variable.attrs, variable.encoding)
     return columns
+
+
+def _check_spanned(used: Mapping[str, Any], sizes: Mapping[Any, int]) -> None:
+    """Refuses variables whose broadcasting would count every reading at every place."""
+    dims = {dim for dim, size in sizes.items() if size > 1}
+    measured = [k for k, v in used.items() if k not in (*AXES, *PLACE, *VERTICAL) and v.size > 1]
+    if measured and not any(dims <= {*it.dims} for it in used.values()):
+        other = next(k for k, v in used.items() if dims & {*v.dims} - {*used[measured[0]].dims})
+        raise InvalidError(
+            f"`{measured[0]}` lies along {used[measured[0]].dims} and `{other}` along "
+            f"{used[other].dims}, and nothing says which belong together. Give each reading its "
+            "own place. If each does count everywhere, give `xarray.broadcast(dataset)[0]`."
+        )
 
 
 def _is_nullable(column: Any) -> bool:
@@ -402,7 +418,7 @@ def _is_masked_by_range(name: str, column: Any) -> bool:
 def _plain_numbers(name: str, column: Any, is_integer: bool) -> Any:
     """An Arrow column, with the values of its categories, and its decimals as plain numbers."""
     if pa.types.is_dictionary(column.type):
-        column = column.cast(column.type.value_type)
+        column = without_dictionary(column)
     if pa.types.is_null(column.type):
         return column.cast(pa.int64())
     if not pa.types.is_decimal(column.type):

@@ -16,15 +16,15 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from stratus.client import text_values
+from stratus.client import csv_labels, text_values
 from stratus.client.column_types import ColumnType, spelt_like
+from stratus.client.csv_codes import Codes
 from stratus.client.csv_layout import Layout
 from stratus.csv_options import Csv, advice
 from stratus.errors import InvalidError
+from stratus.units import conversion
 
 BLOCK_BYTES = 4 << 20
-#: What files often have for a missing value.
-_USUAL_CODES = (-99.9, -99.99, -999, -999.9, -999.99, -9999, -9999.9, -99999, -888888, -999999)
 _NUMBER = r"^[-+\x{{2212}}]?(\d+{0}?\d*|{0}\d+)([eE][-+]?\d+)?$"
 #: The first cell of a row that may be a comment, or a spreadsheet's sum of the other rows.
 _NOTE = r"(?i)^\s*(#|((grand |sub)?totals?|sum|mean|average):?\s*$)"
@@ -60,24 +60,42 @@ class _Reader:
                 self._codes.append(float(code.replace(source.decimal, ".")))
         #: How each column is converted, which its first value decides.
         self._parsers: dict[str, text_values.Parser] = {}
-        #: The first row in which a column has one of the usual codes.
-        self._suspects: dict[tuple[str, float], int] = {}
-        #: The usual codes near which a column has other values too.
-        self._plausible: set[tuple[str, float]] = set()
+        #: `NA` is missing in any case, so stating it says only that no other number is a code.
+        has_no_codes = source.missing is not None and (not stated or "NA" in stated)
+        self._usual_codes = None if has_no_codes else Codes()
         self._rows = 0
 
     def table(self) -> pa.Table:
         """The whole file, which is thereby checked before any of it is sent."""
         table = _spooled(map(self._converted, self._layout.blocks(BLOCK_BYTES)))
-        for (name, code), row in self._suspects.items():
-            if (name, code) not in self._plausible:
-                raise self._at(
-                    row,
-                    f"{code:g} in column `{name}` is far from its other values. If it stands for "
-                    f"a missing value, give {advice('missing', [f'{code:g}'])}. If no number "
-                    f"does, give {advice('missing', ['NA'])}.",
+        if suspect := self._usual_codes and self._usual_codes.suspect():
+            name, code, row = suspect
+            stated = [*(self._source.missing or ())]
+            raise self._at(
+                row,
+                f"{code:.10g} in column `{name}` is far from its other values. If it stands for "
+                f"a missing value, give {advice('missing', [*stated, f'{code:.10g}'])}. If no "
+                f"other number does, give {advice('missing', [*stated, 'NA'])}.",
+            )
+        fields = [it.with_metadata(self._labels(it.name)) for it in table.schema]
+        return pa.Table.from_arrays(table.columns, schema=pa.schema(fields))
+
+    def _labels(self, name: str) -> dict[str, str] | None:
+        """What the file says of a used column's units, in the words of CF."""
+        if not isinstance(self._types.get(name), str) or name in self._times:
+            return None
+        header, *others = self._layout.cells_of(name)
+        labels = csv_labels.in_cells(name, header, others)
+        if "units" not in labels and (
+            units := csv_labels.in_title(header, name, self._layout.title)
+        ):
+            if name in ("height", "level") and conversion(units, "m") != 1:
+                raise InvalidError(
+                    f"A line above the header of {self._source.path} says that `{name}` is in "
+                    f"{units}. State its units in the header, as in `{header} ({units})`."
                 )
-        return table
+            labels["units"] = units
+        return labels or None
 
     def _converted(self, block: pa.RecordBatch) -> pa.RecordBatch:
         texts, is_note = block.columns, self._notes(block)
@@ -122,10 +140,11 @@ class _Reader:
         except ValueError as error:
             row = text_values.first_refused(text, self._parsers[name])
             raise self._refusal(name, self._rows + row, text[row].as_py()) from error
-        if self._source.missing is None and not (kinds or pa.types.is_timestamp(values.type)):
+        if self._usual_codes and not (kinds or pa.types.is_timestamp(values.type)):
             # A code stands in the file's own units.
             numbers = self._numbers(text) if name in self._times else values
-            self._note_usual_codes(name, numbers.cast(pa.float64(), safe=False))
+            floats = numbers.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
+            self._usual_codes.note(name, floats, self._rows)
         return values
 
     def _numbers(self, text: pa.Array) -> pa.Array:
@@ -139,26 +158,42 @@ class _Reader:
         kind = pa.float32() if dtype == "f4" else pa.float64()
         return pc.is_in(self._numbers(text).cast(kind), pa.array(self._codes).cast(kind))
 
-    def _note_usual_codes(self, name: str, numbers: pa.Array) -> None:
-        low = numbers.filter(pc.less(numbers, max(_USUAL_CODES) / 2))
-        others = low.filter(pc.invert(pc.is_in(low, pa.array(_USUAL_CODES)))).to_numpy()
-        for code in _USUAL_CODES if len(low) else ():
-            if (abs(others / code - 1) < 0.5).any() or (name == "longitude" and code >= -360):
-                self._plausible.add((name, code))
-            elif (row := pc.index(numbers, float(code)).as_py()) >= 0:
-                self._suspects.setdefault((name, code), self._rows + row)
-
     def _parser(self, name: str, first: str) -> text_values.Parser:
-        dtype, decimal = self._types[name], self._source.decimal
-        if isinstance(dtype, str) and (form := self._times.get(name)):
-            return partial(text_values.stated_times, form=form, dtype=dtype, decimal=decimal)
-        if text_values.is_time(name, dtype):
-            return partial(text_values.iso_dates, like=first)
-        return text_values.parser(dtype, first, decimal)
+        dtype, decimal, form = self._types[name], self._source.decimal, self._times.get(name)
+        if isinstance(dtype, tuple):
+            return text_values.parser(dtype, first, decimal)
+        if form:
+            is_local = text_values.is_local_form(form)
+            parse = partial(text_values.stated_times, form=form, dtype=dtype, decimal=decimal)
+        elif text_values.is_time(name, dtype) or text_values.is_iso_date(first):
+            is_local = not text_values.has_zone(first)
+            parse = partial(text_values.iso_dates, like=first)
+        else:
+            return text_values.parser(dtype, first, decimal)
+        if not is_local or (zone := self._zone(name)) == "UTC":
+            return parse
+        return lambda text: text_values.in_utc(parse(text), zone)
+
+    def _zone(self, name: str) -> str:
+        """The zone of a column whose dates have none."""
+        stated = self._source.timezone
+        if not stated and (
+            words := csv_labels.zone_in(self._layout.title, self._layout.cells_of(name))
+        ):
+            raise InvalidError(
+                f"{self._source.path} says {words!r}, and the dates in `{name}` have no time zone. "
+                f"State theirs, as in {advice('timezone', 'America/Chicago')}, '-06:00' or 'UTC'."
+            )
+        return stated or "UTC"
 
     def _refusal(self, name: str, row: int, value: str) -> InvalidError:
         if isinstance(dtype := self._types[name], tuple):
             cause = f"is not a kind of the model, which has {', '.join(dtype)}."
+        elif self._source.timezone and self._is_valid_in_utc(name, value):
+            cause = (
+                f"is skipped or repeated as the clocks of {self._source.timezone} change. Give "
+                "each date its offset, or leave out that row."
+            )
         elif form := self._times.get(name):
             cause = f"is not a time of the form {form!r}."
         elif text_values.is_iso_date(value):
@@ -187,6 +222,14 @@ class _Reader:
         if row == 0 and not re.search(r"\d\d", value):
             cause += f" For a row of units, give {advice('skip_after_header', 1)}."
         return self._at(row, f"{value!r} in column `{name}` {cause}")
+
+    def _is_valid_in_utc(self, name: str, value: str) -> bool:
+        """Whether only its zone keeps a date from being read."""
+        try:
+            self._parsers[name](pa.array([value]))
+        except ValueError as error:
+            return isinstance(error, text_values.ClockChangeError)
+        return False
 
     def _at(self, row: int, complaint: str) -> InvalidError:
         return InvalidError(f"{self._source.path}, line {self._layout.line_of(row)}: {complaint}")

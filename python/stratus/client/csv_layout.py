@@ -33,10 +33,13 @@ _OF_A_SITE = {*AXES, "latitude", "longitude", "height", "time"}
 
 
 class _Header(NamedTuple):
-    #: The lines up to the first row of data.
+    #: The lines above it, and those up to the first row of data.
+    above: int
     lines: int
     separator: str
     cells: list[str]
+    #: The rows below it that are no data.
+    skipped: list[list[str]]
     #: The last row that is skipped, if it would be data were empty lines counted as rows.
     doubtful: list[str]
 
@@ -48,14 +51,17 @@ class Layout:
         self._source, self._usable = source, usable
         with self._text() as text:
             head = list(itertools.islice(text, HEADER_LINES))
-        self._above, self._separator, cells, doubtful = self._find_header(head)
+        header = self._find_header(head)
+        _, self._above, self._separator, cells, skipped, doubtful = header
+        #: The lines above the header.
+        self.title = head[: header.above]
         for theirs in source.columns.values():
             if spelt_like(theirs.strip(), cells) is None:
                 raise InvalidError(f"{source.path} has no column {theirs!r}. It has {cells}.")
         #: The name of each column, in the simulation's spelling if it uses that column.
         self.names = self._named(cells)
-        used = [it for name, it in zip(self.names, doubtful, strict=False) if name in usable]
-        if 2 * sum(bool(_NUMBER.match(it)) for it in used) > len(used):
+        self._label_rows = [cells, *skipped, *self._rows_of_title()]
+        if self._has_numbers(doubtful):
             raise InvalidError(
                 f"{source.path}, line {self._above}: this row has numbers, but would be skipped, "
                 "since `skip_after_header` counts no empty lines. Lower that, or remove them."
@@ -66,6 +72,11 @@ class Layout:
     def ours(self, name: str) -> str:
         """The simulation's spelling of a name in an option."""
         return spelt_like(name, self._usable) or SHORT_NAMES.get(name.lower(), name)
+
+    def cells_of(self, name: str) -> list[str]:
+        """A column's header, and its cells in the rows near that which are no data."""
+        at = self.names.index(name)
+        return [row[at].strip() for row in self._label_rows if at < len(row)]
 
     def blocks(self, block_bytes: int) -> Iterator[pa.RecordBatch]:
         """The rows that are not empty, as text. There is at least one block."""
@@ -84,6 +95,27 @@ class Layout:
     def line_of(self, row: int) -> int:
         """The line on which a row of `blocks` begins."""
         return next(itertools.islice(self._rows(), row, None))[0]
+
+    def _has_numbers(self, cells: list[str]) -> bool:
+        """Whether a row has numbers or dates in most of the used columns that it fills."""
+        pairs = zip(self.names, cells, strict=False)
+        used = [it for name, it in pairs if name in self._usable and name != "kind" and it.strip()]
+        return 2 * sum(bool(_NUMBER.match(it)) for it in used) > len(used)
+
+    def _rows_of_title(self) -> list[list[str]]:
+        """The line just above the header, if it is as wide. Raises at a line that may be data."""
+        cells: list[str] = []
+        for number, line in enumerate(self.title, 1):
+            with contextlib.suppress(csv.Error):
+                cells = next(_records([line.lstrip("\ufeff")], self._separator, True), [])
+            is_wide = len(cells) == len(self.names)
+            if is_wide and not cells[0].lstrip().startswith("#") and self._has_numbers(cells):
+                raise InvalidError(
+                    f"{self._source.path}, line {number}: this looks like a row of data, but the "
+                    f"header is below it, at line {len(self.title) + 1}. Move the header to the "
+                    "top, or begin each line that is no data with `#`."
+                )
+        return [cells] if len(cells) == len(self.names) and all(map(str.strip, cells[1:])) else []
 
     def _stream(self) -> Any:
         with pa.input_stream(path := os.fspath(self._source), compression=None) as file:
@@ -144,9 +176,11 @@ class Layout:
                     skipped = list(itertools.islice(filter(_is_filled, records), count))
                     is_spread = records.line_num > below + count
                     yield _Header(
+                        at,
                         at + records.line_num,
                         separator,
                         cells,
+                        skipped,
                         skipped[-1] if is_spread and skipped else [],
                     )
 

@@ -2,18 +2,21 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
+from stratus.client.batch_ids import without_dictionary
+from stratus.client.column_labels import check_like_fields
 from stratus.client.column_types import DIRECTION, spelt_like, usable_types
 from stratus.client.columns import (
     floats,
     named_columns,
     with_ranges_applied,
 )
-from stratus.client.table_files import InputFile, Rows, without_other_rows
+from stratus.client.table_files import InputFile, Rows, open_parquet, without_other_rows
 from stratus.errors import InvalidError
 from stratus.grid import Grid
 
@@ -26,20 +29,24 @@ def adapted(
     kinds: Sequence[str],
     fields: Sequence[Mapping[str, Any]],
     grid: Grid,
+    attributes: Mapping[str, Mapping[str, Any]],
     keeps_rows: bool = False,
 ) -> Any:
     """The table with a number for each name in `kind`. `fields` describes an observation.
 
+    `attributes` has those of the state's fields, whose units hold for columns of the same name.
     Kinds use different columns, so a table may leave out most columns that may be missing. Rows
     that lack a `SPARSE` column are left out unless that is such a column, or with `keeps_rows`.
     """
     optional = optional_fields(fields)
     types = usable_types({field["name"]: field["dtype"] for field in fields}, grid, kinds)
-    if isinstance(table, str | os.PathLike) and (kinds or not InputFile.of(table).csv):
+    if isinstance(table, str | os.PathLike):
         rows = Rows(InputFile.of(table), types, None if keeps_rows else optional)
         table = rows.table() if kinds or rows.is_parsed else table
     elif isinstance(table, pa.Table | pa.RecordBatch) and not keeps_rows:
         table = without_other_rows(table, optional)
+    is_path = isinstance(table, str | os.PathLike)
+    check_like_fields(open_parquet(Path(table)).schema_arrow if is_path else table, attributes)
     table = with_ranges_applied(table, optional)
     if not kinds:
         return table
@@ -94,6 +101,8 @@ def _numbers(column: Any, kinds: Sequence[str]) -> Any:
     try:
         if not isinstance(column, pa.Array | pa.ChunkedArray):
             column = pa.array(np.asarray(column), from_pandas=True)
+        if pa.types.is_dictionary(column.type):
+            column = without_dictionary(column)
         # pandas turns whole numbers into floats if any is missing.
         if pa.types.is_integer(column.type) or pa.types.is_floating(column.type):
             numbers = pc.index_in(column.cast("int64"), pa.array(range(len(kinds))))

@@ -1,17 +1,14 @@
 """Checks the exports behind a Dataset or arrays that the user has opened."""
 
-import gc
 import sys
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from stratus.decoding import is_labelled
-
-#: The packages whose objects lead from a lazy array to its store.
-WRAPPERS = ("xarray", "dask")
+from stratus.zarr_chunks import arrays_behind
 
 
 class OpenedExports:
@@ -33,7 +30,7 @@ class OpenedExports:
         stated = getattr(source, "attrs", {}).get("stratus_digest")
         name = getattr(source, "encoding", {}).get("source")
         lazy = list(
-            _zarr_arrays([it for it in fields.values() if not is_labelled(it) or it.encoding])
+            arrays_behind([it for it in fields.values() if not is_labelled(it) or it.encoding])
         )
         for array in lazy:
             self._once(str(array.store_path), partial(export_store.check_array, array))
@@ -54,20 +51,3 @@ class OpenedExports:
             if where not in self._checked:
                 check()
                 self._checked.add(where)
-
-
-def _zarr_arrays(fields: list[Any]) -> Iterator[Any]:
-    """The Zarr arrays that these fields refer to."""
-    import zarr
-
-    seen, waiting = set[int](), [fields]
-    while waiting:
-        if id(held := waiting.pop()) in seen:
-            continue
-        seen.add(id(held))
-        if isinstance(held, zarr.Array):
-            yield held
-        elif (
-            type(held) in (dict, list, tuple) or type(held).__module__.partition(".")[0] in WRAPPERS
-        ):
-            waiting += gc.get_referents(held)

@@ -26,7 +26,6 @@ from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport, s
 from stratus.client.unnamed import UnnamedInput
 from stratus.grid import Grid, for_kernel
 from stratus.time_axis import TimeAxis
-from stratus.units import check_like_fields
 
 #: Sends one batch.
 Job = Callable[[], Ack]
@@ -132,14 +131,15 @@ class Sender:
     def every_row(self, observations: Any) -> batches.Pieces:
         """Encodes a table with all its rows, also those that a batch would leave out."""
         table = self._labels.aligned_table(observations, self._fields)
-        table = kinds.adapted(table, self._kinds, self._schema, self._grid, keeps_rows=True)
+        table = kinds.adapted(
+            table, self._kinds, self._schema, self._grid, self._attributes, keeps_rows=True
+        )
         return batches.encode(table, self._fields, self._grid)
 
     def _adapted(self, table: Any) -> Any:
-        check_like_fields(table, self._attributes)
         if self._booking.invalid == "drop":
             table = with_ranges_applied(table, self._fields)
-        return kinds.adapted(table, self._kinds, self._schema, self._grid)
+        return kinds.adapted(table, self._kinds, self._schema, self._grid, self._attributes)
 
     def _with_default_id(self, given: Any) -> Batch:
         """The id covers the whole table as it was given, and not only what the model takes."""

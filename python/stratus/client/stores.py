@@ -14,6 +14,7 @@ from stratus.folder import StrPath, local_path
 from stratus.grid import AXES
 from stratus.model import vectors
 from stratus.netcdf import LOCK, require_whole
+from stratus.zarr_chunks import is_zarr_array, lacks_chunks
 
 
 def open_store(path: StrPath) -> Any:
@@ -33,7 +34,7 @@ def zarr_fill(field: Any) -> Any:
     """
     if is_labelled(field):
         fill, coding = field.encoding.get("fill_value"), field.encoding | coding_of(field)
-    elif hasattr(type(field), "nchunks_initialized") and _lacks_chunks(field):
+    elif is_zarr_array(field) and lacks_chunks(field):
         fill, coding = field.fill_value, coding_of(field)
     else:
         return None
@@ -96,7 +97,7 @@ def _open_zarr(path: StrPath, fields: Sequence[str], options: dict[str, Any]) ->
         if "fill_value" not in field.encoding and coding_of(field) == {"_FillValue": 0}:
             field.encoding["fill_value"] = field.attrs.pop("_FillValue")
         elif zarr_fill(field) is not None and (
-            export or not _lacks_chunks(zarr.open_array(store, path=str(name), mode="r"))
+            export or not lacks_chunks(zarr.open_array(store, path=str(name), mode="r"))
         ):
             del field.encoding["fill_value"]
     return dataset, export is not None
@@ -116,7 +117,3 @@ def _unnamed_arrays(path: StrPath, group: Any, fields: Sequence[str]) -> dict[st
             "have. Give them `dimension_names`, or remove them."
         )
     return {name: arrays[name] for name in fields if name in arrays}
-
-
-def _lacks_chunks(array: Any) -> bool:
-    return array.nchunks_initialized < array.nchunks

@@ -294,7 +294,10 @@ def open_parquet(path: Path, content: Any = None) -> Any:
 
     with reading(path):
         source = path if content is None else pa.BufferReader(content)
-        return pq.ParquetFile(source, page_checksum_verification=True)
+        # Spark's dates hold any year, but nanoseconds of 64 bits only those from 1677 to 2262.
+        return pq.ParquetFile(
+            source, page_checksum_verification=True, coerce_int96_timestamp_unit="us"
+        )
 
 
 @contextlib.contextmanager

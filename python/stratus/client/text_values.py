@@ -16,6 +16,10 @@ Parser = Callable[[pa.Array], pa.Array]
 _TIME_NAME = re.compile(r"(?i)(.*_)?(time|date|datetime|timestamp)")
 
 
+class ClockChangeError(ValueError):
+    """A zone's clocks never show this time, or show it twice."""
+
+
 def parser(dtype: ColumnType, first: str, decimal: str = ".") -> Parser:
     """How to convert a column of this type, whose first value is `first`."""
     if isinstance(dtype, tuple):
@@ -62,8 +66,29 @@ def numbers(text: pa.Array, dtype: str, decimal: str = ".") -> pa.Array:
 
 def iso_dates(text: pa.Array, like: str) -> pa.Array:
     """Dates of ISO 8601. All have a time zone if `like` has one, and otherwise all are in UTC."""
-    has_zone = re.search(r"[Z+-]", like[len("2026-05-01") :])
-    return text.cast(pa.timestamp("ns", "UTC" if has_zone else None)).cast(pa.timestamp("ns"))
+    return text.cast(pa.timestamp("ns", "UTC" if has_zone(like) else None)).cast(pa.timestamp("ns"))
+
+
+def has_zone(date: str) -> bool:
+    """Whether a date of ISO 8601 has a time zone."""
+    return bool(re.search(r"[Z+-]", date[len("2026-05-01") :]))
+
+
+def is_local_form(form: str) -> bool:
+    """Whether times of this form are readings of a clock, whose zone the form does not give."""
+    is_date = "%" in form or " since " in form
+    return is_date and not re.search(r"%[zZ]|UTC|GMT|Z$|since 1970-0?1-0?1|:\d\d ?[-+]\d", form)
+
+
+def in_utc(times: pa.Array, zone: str) -> pa.Array:
+    """Converts the dates of a zone, or their seconds since 1970."""
+    is_date = pa.types.is_timestamp(times.type)
+    dates = times if is_date else pc.round(times).cast(pa.int64()).cast(pa.timestamp("s"))
+    try:
+        converted = pc.assume_timezone(dates, zone).cast(dates.type)
+    except pa.ArrowInvalid as error:
+        raise ClockChangeError from error
+    return converted if is_date else pc.add(times, pc.subtract(converted, dates).cast(pa.int64()))
 
 
 def stated_times(text: pa.Array, form: str, dtype: str, decimal: str) -> pa.Array:

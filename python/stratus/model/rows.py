@@ -1,5 +1,6 @@
 """Packs a table into rows as a node does, for the reference and the cross-check."""
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
@@ -25,16 +26,22 @@ def packed(model: "Model", grid: Grid, sequence: int, table: pa.Table, invalid: 
     rows = np.zeros(table.num_rows, record_dtype({"_origin": "u8"} | fields))
     rows["_origin"] = (sequence << ROW_BITS) + np.arange(len(rows))
     is_kept = np.ones(len(rows), bool)
+    counts, columns = (
+        Counter(table.column_names),
+        dict(zip(table.column_names, table.columns, strict=True)),
+    )
     for name, dtype in fields.items():
-        if name not in table.column_names:
+        if name not in counts:
             if name in AXES[: -len(grid.shape)]:
                 continue
             raise InvalidError(f"Batch {sequence} has no column `{name}`.")
-        if table.column_names.count(name) > 1:
+        if counts[name] > 1:
             raise InvalidError(f"Batch {sequence} has two columns named `{name}`.")
-        values, is_null = _numbers(table[name].combine_chunks(), dtype)
+        values, is_null = _numbers(columns[name].combine_chunks(), dtype)
         if values.dtype.kind not in ("iuf" if dtype.startswith("f") else "iu"):
-            raise InvalidError(f"`{name}` in batch {sequence} is {table[name].type}, not {dtype}.")
+            raise InvalidError(
+                f"`{name}` in batch {sequence} is {columns[name].type}, not {dtype}."
+            )
         with np.errstate(over="ignore", invalid="ignore"):
             rows[name] = values
             fits = np.isfinite(rows[name]) if dtype.startswith("f") else rows[name] == values

@@ -28,6 +28,13 @@ _MEETING_ROWS, _MEETING_DEGREES = 20, 5
 _EFFECTIVE_RADIUS_M = 6_371_000 * 4 / 3
 #: Folds are looked for within boxes of this azimuth and height, and must show in this many.
 _BOX_DEGREES, _BOX_M, _FOLDED_BOXES = 20, 1000, 2
+#: As shares of the Nyquist velocity: a speed beside a fold, and the most that rounding gives.
+_NEAR_FOLD, _MAX_ROUNDED = 0.75, 1.05
+#: If the first share of the rows is beyond that, the second share of the boxes must show folds.
+_UNFOLDED_SHARE, _FOLDED_SHARE = 0.01, 0.05
+#: So many of a box's fastest rows are compared, each with so many neighbours.
+_MAX_TRIED, _NEIGHBOURS = 100, 8
+_M_PER_DEGREE = 111_000
 
 
 def with_beams(rows: pd.DataFrame, azimuths: Azimuths | None) -> pd.DataFrame:
@@ -91,27 +98,46 @@ def _meeting_point(rows: pd.DataFrame, beams: np.ndarray) -> np.ndarray:
 
 
 def require_unfolded(rows: pd.DataFrame) -> None:
-    """Raises if velocities stay within their Nyquist velocity, and jump from it to its opposite."""
-    nyquist, azimuth = (
-        floats(rows, "nyquist"),
-        np.arctan2(floats(rows, "east"), floats(rows, "north")),
-    )
+    """Raises if neighbouring velocities jump from their Nyquist velocity to its opposite."""
+    nyquist = floats(rows, "nyquist")
+    azimuth = np.arctan2(floats(rows, "east"), floats(rows, "north"))
     columns = {
         "nyquist": nyquist,
         "sector": np.degrees(azimuth) / _BOX_DEGREES,
-        "layer": np.nan_to_num(floats(rows, "height")) // _BOX_M,
+        "longitude": floats(rows, "longitude"),
+        "latitude": floats(rows, "latitude"),
+        "up_m": np.nan_to_num(floats(rows, "height")),
         "share": floats(rows, "value") / np.where(nyquist > 0, nyquist, np.nan),
     }
     is_velocity = rows["kind"].astype(str).str.contains("(?i)velocity|radial").to_numpy(bool)
     for speed, own in pd.DataFrame(columns)[is_velocity].dropna().groupby("nyquist"):
+        is_within = own["share"].abs() < _MAX_ROUNDED
+        # Most of such a file has been unfolded, so a jump in a few boxes is a storm's.
+        least_share = _FOLDED_SHARE if (~is_within).mean() > _UNFOLDED_SHARE else 0
+        within = own[is_within]
         # Boxes overlap by half, so that no fold lies only on their edges.
-        tilings = (
-            own["share"].groupby([(own["sector"] + it) // 1, own["layer"]]) for it in (0, 0.5)
-        )
-        folded = max(((it.max() > 0.75) & (it.min() < -0.75)).sum() for it in tilings)
-        if folded >= _FOLDED_BOXES and own["share"].abs().max() < 1.05:
-            raise ValueError(
-                f"its radial velocities are folded at {speed:g} m/s. Read the radar's volume with "
-                '`stratus.radar.read`, which unfolds them. Or give `folded="keep"`, and unfold '
-                "the table yourself"
-            )
+        for shift in 0, 0.5:
+            boxes = within.groupby([(within["sector"] + shift) // 1, within["up_m"] // _BOX_M])
+            folded = sum(_has_fold(box) for _, box in boxes)
+            if folded >= max(_FOLDED_BOXES, least_share * boxes.ngroups):
+                raise ValueError(
+                    f"its radial velocities are folded at {speed:g} m/s. Read the radar's volume "
+                    'with `stratus.radar.read`, which unfolds them. Or give `folded="keep"`, and '
+                    "unfold the table yourself"
+                )
+
+
+def _has_fold(box: pd.DataFrame) -> bool:
+    """Whether one of the fastest rows has a near neighbour that is as fast the other way."""
+    share = box["share"].to_numpy()
+    if share.max() < _NEAR_FOLD or share.min() > -_NEAR_FOLD:
+        return False
+    east, north, up_m = box[["longitude", "latitude", "up_m"]].to_numpy().T
+    east = ((east - east[0] + 180) % 360 - 180) * np.cos(np.radians(north[0]))
+    places = np.transpose([east * _M_PER_DEGREE, north * _M_PER_DEGREE, up_m])
+    for row in np.argsort(-share)[: min(_MAX_TRIED, np.count_nonzero(share > _NEAR_FOLD))]:
+        apart = ((places - places[row]) ** 2).sum(axis=1)
+        nearest = np.argpartition(apart, min(_NEIGHBOURS, len(apart) - 1))[: _NEIGHBOURS + 1]
+        if share[nearest].min() < -_NEAR_FOLD:
+            return True
+    return False

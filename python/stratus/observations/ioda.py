@@ -13,7 +13,7 @@ from stratus.decoding import FILLS, PACKING, decoded
 from stratus.netcdf import open_netcdf
 from stratus.observations import beams
 from stratus.observations.tables import floats, members
-from stratus.units import affine_conversion, conversion, in_seconds
+from stratus.units import affine_conversion, conversion, in_seconds, is_units
 
 #: The columns that have another name in `MetaData`, and their units there.
 _METADATA = {
@@ -33,6 +33,8 @@ _COLUMNS |= {"datetime": "time", "air_pressure": "pressure", "altitude": "height
 _USUAL_UNITS = dict.fromkeys(["latitude", "longitude"], "degrees") | {"nyquist": "m s-1"}
 _USUAL_UNITS |= beams.UNITS
 _GROUPS = {"value": "ObsValue", "qc": "PreQC", "omb": "ombg", "oma": "oman"}
+#: The groups that have differences between values.
+_DIFFERENCES = ("ObsError", "EffectiveError", "ObsBias", "ombg", "oman")
 #: JEDI's code for each of DART's.
 _EFFECTIVE_QC = {0: 0, 1: 1, 2: 0, 3: 1, 4: 15, 5: 14, 6: 11, 7: 19, 8: 15}
 #: The groups that have one member's values, for each column of vectors.
@@ -168,7 +170,7 @@ def _rows(
     columns: dict[str, Any] = {"kind": name, "value": None, "variance": np.nan}
     for group, variables in groups.items():
         if name in variables and variables[name].dimensions == observed.dimensions:
-            columns[names.get(group, group)] = _values(variables[name])[at]
+            columns[names.get(group, group)] = _like_observed(variables[name], group, observed)[at]
     columns["variance"] = np.square(columns.pop("ObsError", np.nan), dtype="f8")
     if observed.ndim == 2:
         labels = file.variables.get(observed.dimensions[1])
@@ -181,10 +183,30 @@ def _rows(
     return pd.DataFrame(columns, index=at[0])
 
 
+def _like_observed(variable: Any, group: str, observed: Any) -> np.ndarray:
+    """A quantity's values in another group. Errors and predictions get the units of `ObsValue`."""
+    values, is_prediction = _values(variable), "hofx" in group.lower()
+    own, wanted = (_spelt(getattr(it, "units", "")) for it in (variable, observed))
+    if not (is_prediction or group in _DIFFERENCES) or own in ("", wanted):
+        return values
+    if wanted and (found := affine_conversion(own, wanted)):
+        return (
+            values if found == (1, 0) else values.astype("f8") * found[0] + found[1] * is_prediction
+        )
+    if is_units(own) and is_units(wanted):
+        raise ValueError(f"{group}/{observed.name} is in {own}, but its value is in {wanted}")
+    return values
+
+
+def _spelt(units: str) -> str:
+    """For UDUNITS, C is the coulomb."""
+    return {"C": "degC", "F": "degF"}.get(units.strip(), units.strip())
+
+
 def _in_si_units(rows: pd.DataFrame, stated: str, choice: str | None) -> pd.DataFrame:
     """One quantity's rows. A table has no units, so only the user knows which its model takes."""
-    # For UDUNITS, C is the coulomb, and any plain number is a mixing ratio.
-    own = {"C": "degC", "F": "degF"}.get(stated.strip(), stated)
+    own = _spelt(stated)
+    # For UDUNITS, any plain number is a mixing ratio.
     kinds = (*_SI_UNITS, "kg kg-1") if "kg" in own else _SI_UNITS
     wanted = next((it for it in kinds if own and affine_conversion(own, it)), None)
     factor, offset = (wanted and affine_conversion(own, wanted)) or (1, 0)

@@ -3,11 +3,11 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from numbers import Real
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 import xarray as xr
 
 from stratus.client import batches as tables
@@ -21,6 +21,7 @@ from stratus.client.members import Labels
 from stratus.client.mesh_state import along_cells
 from stratus.client.sources import completed
 from stratus.client.state import as_coordinates
+from stratus.client.table_files import open_parquet
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.mesh import mesh_of
@@ -29,7 +30,6 @@ from stratus.model.definition import Model
 from stratus.model.rows import packed
 from stratus.model.statistics import LARGEST, by_name
 from stratus.time_axis import TimeAxis, is_time
-from stratus.units import check_like_fields
 
 
 @dataclass(frozen=True)
@@ -79,9 +79,8 @@ class Problem:
             if ack.is_assignment:
                 assigned += [] if ack.is_set_aside else [(ack, values, None)]
                 continue
-            check_like_fields(values, attributes)
             values = source.labels.aligned_table(values, vectors.flattened(model.observation))
-            values = kinds.adapted(values, list(model.kinds), described, grid)
+            values = kinds.adapted(values, list(model.kinds), described, grid, attributes)
             table = _table(model, grid, ack.sequence, values)
             rows = packed(model, grid, ack.sequence, table, on_invalid)
             problem.sizes.append((ack.sequence, table.num_rows))
@@ -187,7 +186,7 @@ def _table(model: Model, grid: Grid, sequence: int, observations: Any) -> pa.Tab
     body = tables.joined(tables.encode(observations, fields, grid))
     try:
         if body[:4] == b"PAR1":
-            return pq.read_table(pa.BufferReader(body), page_checksum_verification=True)
+            return open_parquet(Path(observations), body).read()
         return pa.ipc.open_stream(body).read_all()
     except (OSError, pa.ArrowException) as error:
         raise InvalidError(f"Batch {sequence} is damaged: {error}") from error

@@ -7,12 +7,13 @@ use std::iter::from_fn;
 use arrow_array::{RecordBatch, RecordBatchReader};
 use arrow_ipc::reader::{FileReader, StreamDecoder, StreamReader};
 use arrow_ipc::root_as_message;
-use arrow_schema::{DataType, Field, Schema, SchemaRef};
+use arrow_schema::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
+use parquet::basic::Type;
 
 use super::{Refusal, Target};
 
@@ -45,18 +46,28 @@ fn parquet(target: &Target, body: Bytes) -> Result<Table, Refusal> {
 }
 
 /// Without the writer's Arrow schema, a categorical column arrives as its plain values. But only
-/// that schema tells durations from integers.
+/// that schema tells durations, and extension types such as pandas' periods, from integers.
 fn parquet_metadata(body: &Bytes) -> parquet::errors::Result<ArrowReaderMetadata> {
     let options = ArrowReaderOptions::new();
     let plain = ArrowReaderMetadata::load(body, options.clone().with_skip_arrow_metadata(true))?;
-    if !plain.schema().fields().iter().any(|it| *it.data_type() == DataType::Int64) {
-        return Ok(plain);
-    }
-    let written = ArrowReaderMetadata::try_new(plain.metadata().clone(), options.clone())?;
+    let has_integers = plain.schema().fields().iter().any(|it| *it.data_type() == DataType::Int64);
+    let written = match has_integers {
+        true => ArrowReaderMetadata::try_new(plain.metadata().clone(), options.clone())?,
+        false => plain.clone(),
+    };
     let pairs = plain.schema().fields().iter().zip(written.schema().fields());
-    let fields = pairs.map(|(plain, written)| match value_type(written.data_type()) {
-        duration @ DataType::Duration(_) => Field::clone(plain).with_data_type(duration.clone()),
-        _ => Field::clone(plain),
+    let stored = plain.parquet_schema().root_schema().get_fields();
+    let fields = pairs.zip(stored).map(|((plain, written), stored)| {
+        let field = Field::clone(plain);
+        match value_type(written.data_type()) {
+            // Spark's dates hold any year, but nanoseconds of 64 bits only those from 1677 to 2262.
+            _ if stored.is_primitive() && stored.get_physical_type() == Type::INT96 => {
+                field.with_data_type(DataType::Timestamp(TimeUnit::Microsecond, None))
+            }
+            duration @ DataType::Duration(_) => field.with_data_type(duration.clone()),
+            DataType::Int64 => field.with_metadata(written.metadata().clone()),
+            _ => field,
+        }
     });
     let schema = Schema::new(Vec::from_iter(fields));
     if schema.fields() == plain.schema().fields() {

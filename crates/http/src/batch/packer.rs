@@ -112,7 +112,14 @@ fn check_column(field: &Field, implied: bool, columns: &Schema) -> Result<(), Re
     let Field { name, dtype, .. } = field;
     let mut named = columns.fields().iter().filter(|column| column.name() == name);
     let floating = matches!(dtype, Dtype::F4 | Dtype::F8);
-    let problem = match (named.next().map(|column| column.data_type()), named.next()) {
+    let first = named.next();
+    let extension = first.and_then(|column| column.extension_type_name());
+    if let Some(kind) = extension.filter(|kind| *kind != "arrow.bool8") {
+        return Err(Refusal::Malformed(format!(
+            "the column '{name}' has the type {kind:.100}; convert it to plain numbers or dates"
+        )));
+    }
+    let problem = match (first.map(|column| column.data_type()), named.next()) {
         (None, _) if implied => return Ok(()),
         (None, _) => {
             let names: Vec<_> = columns.fields().iter().take(40).map(|c| c.name()).collect();

@@ -28,6 +28,7 @@ from stratus.radar.volume import (
     nyquist_of_pulses_m_s,
 )
 from stratus.units import conversion, in_units, split_units
+from stratus.zarr_chunks import require_chunks
 
 #: The masks by which a sweep of a tree says why its reflectivity has gaps.
 RANGE_FOLDED, NO_ECHO = "range_folded", "no_echo"
@@ -125,6 +126,8 @@ def _by_gates(rays: xr.Dataset) -> Iterator[xr.Dataset]:
 
 
 def _sweep(rays: xr.Dataset, numbers: tuple[int, ...], is_nexrad: bool) -> Sweep:
+    for angle in "azimuth", "elevation":
+        require_chunks(angle, rays[angle])
     angles = (in_units(name, rays[name], "degrees") for name in ("azimuth", "elevation"))
     azimuth, elevation = np.broadcast_arrays(*angles)
     dims = {*rays["azimuth"].dims, *rays["elevation"].dims, "range"}
@@ -208,6 +211,10 @@ def _values(rays: xr.Dataset, name: str, packing: Packing | None) -> Values:
             measured[is_code] = np.nan
             folded = is_code if code == packing.folded else folded
             clear = is_code if code == packing.clear else clear
+    is_measured = np.isfinite(measured) if moment.ndim == 2 else True
+    require_chunks(
+        name, moment if moment.ndim == 1 else moment.transpose(..., "range"), among=is_measured
+    )
     return Values(measured, folded, clear)
 
 

@@ -1,0 +1,75 @@
+"""Reads what a CSV file says outside its rows: units, and a time zone."""
+
+import re
+from collections.abc import Sequence
+
+from stratus.units import conversion, is_units
+
+#: The units that are recognised among other words. After a number, they belong to that number.
+_WORDS = re.compile(
+    r"(?<![\w/°])(?<!\d )(?:(?i:f(?:ee|oo)?t|km/h|km|(?:kilo)?met(?:er|re)s?|celsius|fahrenheit"
+    r"|kelvin|[hk]pa|mb(?:ar)?|kts?|knots?|mph|m/s|(?:°|deg(?:rees?)? ?)[CFK]|radians?)|m|K|Pa)"
+    r"(?![\w/])"
+)
+_BRACKETED = re.compile(r"[(\[]([^()\[\]]+)[)\]]")
+_USUAL_DEGREES = re.compile(r"(?i)(°|deg(rees?)?)?[ _]?(N|E|north|east)?")
+_ABOVE_GROUND = re.compile(r"(?i)\bagl\b|above (the )?(ground|surface)|\bdepth\b")
+#: These name a zone wherever they stand.
+_ZONE = re.compile(
+    r"\b(?:Africa|America|Asia|Atlantic|Australia|Canada|Europe|Indian|Pacific|US)/[A-Z][a-z]\w+"
+    r"|\b(?:UTC|GMT) ?[-+\u2212] ?0?[1-9][\d:]*"
+    r"|(?i:\blocal[ _](?:(?:standard|daylight|solar)[ _])?(?:time|date)"
+    r"|\b(?:eastern|central|mountain|pacific|european) (?:standard |daylight |summer )?time"
+    r"|\b(?:time[ _-]?zone|tz|utc[ _]offset)\W{0,2}[:=]"
+    r"[\s\"',;]*+(?!utc|gmt|z\b|etc/|\+?0[0:]*\b)\S+)"
+)
+#: These name one only where times are spoken of.
+_SHORT_ZONE = re.compile(
+    r"\b(?:[ECMPAHN][SD]T|AK[SD]T|A[ECW][SD]T|NZ[SD]T|[CE]ES?T|MES?Z|[BIJKL]ST|LT|(?i:local))\b"
+)
+_OF_TIMES = re.compile(r"(?i)time|zone|\btz\b|\bhours?\b")
+
+
+def in_cells(name: str, header: str, others: Sequence[str]) -> dict[str, str]:
+    """The labels that a column has from its header, and from its cells in rows that are no data."""
+    header = header.replace("_", " ")
+    whole = [cell.strip(" ()[]#") for cell in others]
+    bracketed = [it.strip() for cell in (*others, header) for it in _BRACKETED.findall(cell)]
+    words = [it for cell in others for it in _WORDS.findall(cell)]
+    words += [it[0] for it in _WORDS.finditer(header, 1) if it.end() == len(header)]
+    found = [*filter(_is_units, [*whole, *bracketed]), *words]
+    if name in ("latitude", "longitude"):
+        found = [it for it in found if not _USUAL_DEGREES.fullmatch(it)]
+    labels = {"units": found[0]} if found else {}
+    if datum := _ABOVE_GROUND.search(" ".join([header, *others])):
+        labels["long_name"] = datum[0]
+    return labels
+
+
+def _is_units(text: str) -> bool:
+    # `2 m` is a sensor's height.
+    return not re.match(r"[-+.\d]|$", text) and (is_units(text) or bool(_WORDS.fullmatch(text)))
+
+
+def in_title(header: str, name: str, lines: Sequence[str]) -> str | None:
+    """The units that a line above the header gives to a column, in a phrase that names it."""
+    mention = re.compile(rf"(?i)(?<![\w/])({re.escape(header)}|{re.escape(name)})s?(?![\w/])")
+    phrases = [it for line in lines for it in re.split(r"[,;|\t]|\. | and ", line)]
+    for phrase in phrases:
+        if (named := mention.search(phrase)) and (found := _WORDS.search(phrase, named.end())):
+            return found[0]
+    if name == "height":
+        # No other column is known to be a length.
+        general = (it for it in phrases if re.search(r"(?i)\bunits?\b|\baltitudes?\b", it))
+        return next(
+            (it for text in general for it in _WORDS.findall(text) if conversion(it, "m")), None
+        )
+    return None
+
+
+def zone_in(lines: Sequence[str], cells: Sequence[str]) -> str | None:
+    """The words by which a title, or a column's own cells, name another zone than UTC."""
+    cells = [*cells, *(cell.replace("_", " ") for cell in cells)]
+    of_times = [line for line in lines if _OF_TIMES.search(line)]
+    found = [*map(_ZONE.search, [*cells, *lines]), *map(_SHORT_ZONE.search, [*cells, *of_times])]
+    return next((it[0] for it in found if it), None)
