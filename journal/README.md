@@ -66,6 +66,7 @@ These decisions explain today's design.
 - [341](341-deleting-backup-steps.md) Backup steps are deleted
 - [420](420-rescue.md) A rescue founds a new cluster from the newest surviving ledger
 - [490](490-a-rescue-can-be-interrupted.md) A rescue can be interrupted at any step
+- [11001](11001-one-way-to-take-iterations-back.md) One function takes iterations back, and waiting input moves up with them
 
 ## Consensus
 

@@ -450,6 +450,10 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [4733](4733-fork-counts-set-aside-batches-it-lacks.md) A fork counts set-aside batches that it does not have
 - [6713](6713-url-from-before-a-set-aside-of-the-release.md) After an upgrade, a URL from before a `set_aside` of 1fa55793 still calls its retained commit expired
 - [9901](9901-another-model-vouched-for-a-node.md) A pass with another model vouched for a faulty node
+- [11002](11002-a-batch-after-two-cancels-was-left-out.md) A batch after two quick cancels was missing from the commits
+- [11004](11004-input-and-probes-stayed-behind.md) Input and probes stayed behind when iterations started anew
+- [11005](11005-a-fork-took-the-commit-of-a-call-that-was-given-up.md) A fork took the commit of a call that was given up
+- [11006](11006-a-second-callers-rule-ended-a-run-early.md) A second caller's rule ended a run before the first caller's batch
 - [11302](11302-a-forks-new-fields-were-not-placed-checked-or-hashed.md) A fork's new fields were not placed, checked or hashed
 
 ## The compiler
@@ -1061,3 +1065,4 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [10002](10002-a-test-killed-the-service-before-it-had-started.md) A test killed the service before it had started
 - [10600](10600-an-upgrade-test-raced-with-the-frontier.md) A test of an upgrade raced with the saving of the frontier
 - [11000](11000-two-verdicts-in-one-entry-stopped-every-node.md) Two verdicts in one entry stopped every node, at every start
+- [11003](11003-receipts-outlived-their-iterations.md) Receipts outlived their iterations, and got a sound node named faulty

@@ -5,7 +5,7 @@ import math
 import os
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from . import arithmetic, workload
@@ -20,6 +20,10 @@ class Taken:
     ack: dict[str, Any]
     content: int
     known_s: float
+
+
+def _unplaced(ack: dict[str, Any]) -> dict[str, Any]:
+    return ack | {"first_iteration": None}
 
 
 def check(judge: Judge) -> None:
@@ -49,6 +53,7 @@ class Member:
     ) -> None:
         self.judge, self.require, self.events, self.shape = judge, judge.require, events, shape
         self.made, self.own, self.batches = made, events[name], dict(inherited)
+        self.inherited = inherited
         self.base = made.sent.get("iteration", 0)
         states = self.answered("describe", "run", "wait", "cancel")
         self.committed = Highest(
@@ -66,6 +71,7 @@ class Member:
 
     def check(self, initial: arithmetic.Columns) -> None:
         self.ids_count_once()
+        self.only_cancels_move_batches()
         self.histories_list_the_batches()
         self.progress_holds()
         self.cancels_hold()
@@ -84,7 +90,7 @@ class Member:
                     Promise.ONCE, fair, event, "a conflict with nothing that it has", "P19"
                 )
             elif event.ok and taken:
-                same = (taken.ack, taken.content) == (event.got, content)
+                same = (_unplaced(taken.ack), taken.content) == (_unplaced(event.got), content)
                 self.require(Promise.ONCE, same, event, f"it already had {taken}", "P19 P20")
             elif event.ok:
                 self.batches[id] = Taken(event.got, content, event.end_s)
@@ -94,6 +100,34 @@ class Member:
                 unused = event.got["sequence"] not in sequences
                 self.require(Promise.ONCE, unused, event, "its sequence is taken")
                 sequences.add(event.got["sequence"])
+
+    def only_cancels_move_batches(self) -> None:
+        """Gives each batch its last first iteration, which is at most the next after any cancel.
+
+        A cancel that got no response may move a batch too, to any iteration that was then next.
+        """
+        named = defaultdict(list)
+        for event in self.answered("observe", "history"):
+            for ack in event.got.get("batches", [event.got]):
+                named[ack["id"]].append((event, ack["first_iteration"]))
+        sent_s = {event.sent["id"]: event.start_s for event in reversed(self.of("observe"))}
+        for id, taken in self.batches.items():
+            start_s = math.inf if id in self.inherited else sent_s[id]
+            cancels = [
+                it for it in self.of("cancel") if (it.end_s if it.ok else math.inf) > start_s
+            ]
+            after = (it for it in cancels if it.ok and it.start_s > taken.known_s)
+            firsts = [taken.ack["first_iteration"], *(it for _, it in named[id])]
+            acknowledged = max(firsts)
+            first = min([*firsts, *(it.got["committed"] + 1 for it in after)])
+            for event, given in named[id]:
+                may_have_moved = any(it.start_s < event.end_s for it in cancels)
+                fair = given == acknowledged or (
+                    may_have_moved and given == first > self.committed.by(start_s)
+                )
+                why = f"{id} was acknowledged for {acknowledged}, and is in {given}"
+                self.require(Promise.ONCE, fair, event, why, "P19 P22")
+            self.batches[id] = replace(taken, ack=taken.ack | {"first_iteration": first})
 
     def histories_list_the_batches(self) -> None:
         for event in self.answered("history"):
@@ -139,8 +173,7 @@ class Member:
                     )
             new = [it for it in self.batches.values() if cancel.end_s < it.known_s < end_s]
             firsts = {taken.ack["first_iteration"] for taken in new}
-            started = at + self.judge.open_at_once(self.shape)
-            due = len(firsts) <= 1 and all(first <= started + 1 for first in firsts)
+            due = len(firsts) <= 1 and all(first <= at + 1 for first in firsts)
             self.require(Promise.DURABLE, due, cancel, f"later batches begin in {firsts}")
 
     def expired_below(self, time_s: float) -> float:

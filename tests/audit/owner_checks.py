@@ -168,9 +168,15 @@ def bits_are_the_reference(judge: Judge, events: list[Event]) -> None:
     if not (reads := [read for read in only(events, "read") if read.ok]):
         return
     acks = {ack.got["sequence"]: ack.got for ack in only(events, "observe") if ack.ok}
+    # Only a cancel moves a batch, and the last history follows every cancel.
+    is_cancelled = any(it.sent.get("change") == "cancel" for it in events)
     for history in (history for history in only(events, "history") if history.ok):
         listed = {batch["sequence"]: batch for batch in history.got["batches"]}
-        acks = listed | acks
+        for sequence in listed.keys() & acks.keys():
+            first, earlier = (it[sequence]["first_iteration"] for it in (listed, acks))
+            fair = first == earlier or (first < earlier and is_cancelled)
+            judge.require(Promise.ONCE, fair, history, f"{sequence} moved to {first}", "P19 P22")
+        acks |= listed
     batches = [(acks[n]["first_iteration"], int(acks[n]["id"])) for n in sorted(acks)]
     seed, until = only(events, "load")[0].sent["seed"], max(e.sent["iteration"] for e in reads)
     right = [

@@ -1,6 +1,7 @@
 """A script that runs again gets what its first run got, and one client's call spoils no other's."""
 
 import contextlib
+import itertools
 import re
 import shutil
 import subprocess
@@ -277,17 +278,24 @@ def test_a_booking_from_before_a_rule_is_no_new_input(cluster, name):
     assert sim.run(30, stop=SETTLED).iteration == 10
 
 
-def test_a_rule_after_a_cancel_ends_no_run_before_its_batch_has_entered(cluster, name):
-    def batch_behind_started_iterations():
+@pytest.mark.parametrize("names_the_batch", [False, True])
+def test_a_rule_after_a_cancel_begins_with_the_batch_that_has_moved_up(
+    cluster, name, names_the_batch
+):
+    def batch_that_moves_up():
         sim.run(10**6, wait=False)
         sim.wait(sim.committed + 20)
+        sim.assign({"t": 0})
+        ack = sim.observe({"x": [0]}, id=f"scan-{next(numbers)}")
         sim.cancel()
-        ack = sim.assign({"t": 0})
-        return ack.first_iteration > sim.committed + 1 and scan(sim, 0)
+        return sim.batch(ack.id) != ack and ack
 
-    sim = halving(cluster, name)
-    ack = next(filter(None, (batch_behind_started_iterations() for _ in range(100))))
-    assert sim.run(10**6, stop=SETTLED).iteration == ack.first_iteration + 7
+    sim, numbers = halving(cluster, name), itertools.count()
+    ack = next(filter(None, (batch_that_moves_up() for _ in range(100))))
+    first = sim.committed + 1
+    assert sim.batch(ack.id).first_iteration == first
+    after = ack if names_the_batch else None
+    assert sim.run(10**6, stop=SETTLED, after=after).iteration == first + 7
 
 
 def test_a_run_that_anothers_rule_could_end_is_refused(cluster, name):

@@ -107,7 +107,7 @@ fn job(ledger: &Ledger, sim: &Simulation) -> Option<Job> {
             delay = COPY_TIMEOUT;
             vec![Task::DeleteCopy(sim.id)]
         }
-        (None, Some(watermark)) if sim.has_unarchived() && !watermark.awaits_predecessor => {
+        (None, Some(watermark)) if sim.has_more_to_archive() && !watermark.awaits_predecessor => {
             lagging_at = Some(watermark.lineage.stretches);
             let config = ledger.archive.writable();
             if let Some(config) = config.filter(|_| watermark.pending.is_none()) {

@@ -38,7 +38,8 @@ class Ack:
     id: str
     #: The batch's position among the simulation's batches. Give them to `reference` in this order.
     sequence: int
-    #: The first iteration that the batch takes part in.
+    #: The first iteration that the batch takes part in. Unless it was booked, it moves up if the
+    #: run is cancelled or fails before it. `sim.batch(id)` then gives the new one.
     first_iteration: int
     #: The number of observations that were kept.
     rows: int

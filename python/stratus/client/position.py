@@ -29,6 +29,8 @@ class Position:
         self.commit: int = found["first"] if is_at_start else committed(found)
         #: The first commit that counts for a stop rule, if the handle's calls have given one.
         self._rule_start: int | None = None
+        #: The latest iteration that the acknowledgments of its unbooked input have named.
+        self._last_input = 0
         #: The last rule that was met since the last input, and its commit.
         self._met: dict[Below, int] = {}
         self._may_repeat = is_at_start and max(committed(found), found["until"]) > found["first"]
@@ -53,6 +55,7 @@ class Position:
                 others = self._rule_start if self._is_sending else None
                 self._rule_start, self._is_sending = max(ack.first_iteration, others or 0), True
                 self.commit = max(self.commit, ack.first_iteration - 1)
+                self._last_input = max(self._last_input, ack.first_iteration)
 
     def note_run(self, until: int) -> None:
         """The handle has asked for the iterations up to `until`, with no rule."""
@@ -60,10 +63,12 @@ class Position:
             self._rule_start, self._is_sending = max(until, self._rule_start or 0), False
 
     def note_cancel(self, newest: int) -> None:
-        """The handle has stopped the simulation at this commit."""
+        """The handle has stopped the simulation at this commit, and its input has moved up."""
         with _NOTING:
-            if not self._is_sending and self._rule_start is not None:
-                self._rule_start = min(self._rule_start, newest)
+            self.commit = min(self.commit, newest)
+            self._last_input = min(self._last_input, newest + 1)
+            if self._rule_start is not None:
+                self._rule_start = min(self._rule_start, max(newest, self._last_input))
 
     def note_commit(self, commit: int, met: Below | None = None) -> None:
         """The handle has waited for this commit, at which the rule `met` may have ended a run."""

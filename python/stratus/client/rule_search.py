@@ -1,6 +1,6 @@
 """Finds where a stop rule begins, and whether the history already has its commit."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from stratus.client.history import Ack, listed
@@ -49,12 +49,22 @@ class RuleSearch:
     def _given_start(self, after: Any) -> int:
         acks = after if isinstance(after, list | tuple) else [after]
         if acks and all(isinstance(it, Ack) for it in acks):
-            start = max(ack.first_iteration for ack in acks)
+            start = self._last_to_begin(acks)
         else:
             start = commit_at(after, TimeAxis.from_metadata(self._found["metadata"])) + 1
         if start > self._until:
             raise InvalidError(f"The rule begins at {start}, so it cannot end by {self._until}.")
         return start
+
+    def _last_to_begin(self, acks: Sequence[Ack]) -> int:
+        """The latest first iteration. A batch may have moved up since it was acknowledged."""
+        last = 0
+        for ack in sorted(acks, key=lambda it: -it.first_iteration):
+            if ack.first_iteration > last:
+                found = listed(self._get, "batches", ack.sequence, ack.sequence + 1)
+                firsts = (it["first_iteration"] for it in found if it["id"] == ack.id)
+                last = max(last, next(firsts, ack.first_iteration))
+        return last
 
     def _default_start(self, status: Json) -> int | None:
         start = self._position.rule_start(self._rule, has_input=status["batch_count"] > 0)

@@ -141,7 +141,10 @@ class Running(Reading):
         return newest
 
     def cancel(self) -> None:
-        """Stops at the newest commit, and frees the nodes at once. The next `run` carries on."""
+        """Stops at the newest commit, and frees the nodes at once. The next `run` carries on.
+
+        Input that waits for a later iteration moves up to the next, unless it was booked with `at`.
+        """
         status = self._transport.change("POST", f"{self._path}/cancel")
         self._position.note_cancel(committed(status))
 
@@ -153,6 +156,7 @@ class Running(Reading):
         """
         request = {"batches": [batches] if isinstance(batches, str) else list(batches)}
         self._transport.change("POST", f"{self._path}/set-aside", request, kind="create")
+        self._position.note_cancel(committed(self._transport.json("GET", self._path)))
 
     def clear_failure(self) -> None:
         """Lets a failed simulation try the iteration again. Only an administrator may."""

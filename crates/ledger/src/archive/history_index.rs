@@ -40,7 +40,9 @@ impl HistoryIndex {
 impl Simulation {
     /// The index of the present tables, whose segments have yet to be archived.
     pub fn history_index(&self) -> HistoryIndex {
-        let mut recent = Vec::from_iter(&self.recent_batches);
+        let end = self.fixed_sequences_end();
+        let mut recent =
+            Vec::from_iter(self.recent_batches.iter().filter(|it| it.1.sequence < end));
         recent.sort_unstable_by_key(|(_, ack)| ack.sequence);
         let rest = recent.split_off(MAX_UNSEALED_BATCHES.min(recent.len()));
         let first_unsealed_reading = self.readings.keys().next().copied();
@@ -48,7 +50,7 @@ impl Simulation {
             tables: self.lsm.clone(),
             exclusions: self.exclusions.clone(),
             unsealed: recent.into_iter().map(|(id, ack)| (id.clone(), *ack)).collect(),
-            sequences_end: rest.first().map_or(self.next_sequence, |(_, ack)| ack.sequence),
+            sequences_end: rest.first().map_or(end, |(_, ack)| ack.sequence),
             commits_end: self.lsm.commits_end.min(first_unsealed_reading.unwrap_or(u64::MAX)),
         }
     }

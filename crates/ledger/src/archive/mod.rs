@@ -247,11 +247,17 @@ impl Simulation {
 
     /// Whether the simulation has anything that its archive lacks.
     pub fn has_unarchived(&self) -> bool {
+        let is_active = self.watermark.as_ref().is_some_and(|it| it.is_active);
+        self.has_more_to_archive() || is_active && self.has_movable()
+    }
+
+    /// The same, without the batches and probes that may yet move to another iteration.
+    pub fn has_more_to_archive(&self) -> bool {
         let Some(watermark) = self.watermark.as_ref().filter(|it| it.is_active) else {
             return false;
         };
         let has_more = self.committed >= Some(watermark.commits_end)
-            || self.next_sequence > watermark.sequences_end
+            || self.fixed_sequences_end() > watermark.sequences_end
             || watermark.has_changed
             || watermark.awaits_predecessor
             || watermark.pending.is_some();
@@ -289,7 +295,7 @@ impl Simulation {
     ) -> Stretch {
         let (first, start) = (watermark.commits_end, watermark.lineage.start);
         let last_sequence = self.exclusions.skip(watermark.sequences_end) + MAX_STRETCH_BATCHES;
-        let sequences = watermark.sequences_end..last_sequence.min(self.next_sequence);
+        let sequences = watermark.sequences_end..last_sequence.min(self.fixed_sequences_end());
         let record_bytes =
             self.reading_bytes() + self.definition.model.statistic_words() * size_of::<i128>();
         let fitting = (MAX_STRETCH_RECORD_BYTES / record_bytes.max(1)).max(1) as u64;
@@ -317,8 +323,7 @@ impl Simulation {
         // A large parcel gets a part of its own, so that one of its holders can write it.
         let parcel_parts =
             part_count(4 * batch_bytes).min(self.parcels_with(&sequences).count() as u32);
-        let (probes, cell_parts) =
-            (watermark.probes..self.recorders.len(), part_count(state_bytes));
+        let (probes, cell_parts) = (watermark.probes..self.fixed_probes(), part_count(state_bytes));
         let parts = Parts::new(cell_parts + parcel_parts);
         Stretch { begun_at, commits, sequences, probes, states, parts, cell_parts, id }
     }
@@ -578,7 +583,7 @@ impl Ledger {
             it.lineage.stretches == number
                 && it.pending.is_none()
                 && !it.awaits_predecessor
-                && sim.has_unarchived()
+                && sim.has_more_to_archive()
         };
         let Some((watermark, config)) =
             sim.watermark.as_ref().filter(is_due).zip(self.archive.writable())

@@ -317,6 +317,7 @@ impl Ledger {
         self.check_room_until(sim, confirmation.room_until, [], 0)?;
         let source = if self.format() >= Format::V10 { of.source_with_fields() } else { of.source };
         let is_since_format_11 = self.format() >= Format::V11;
+        let is_movable = confirmation.at.is_none() && self.format() >= Format::V12;
         let sim = self.simulation_mut(of.sim)?;
         let pieces = &mut sim.drafts.get_mut(&of.id).expect("the draft was checked").pieces;
         pieces.range_mut(confirmation.blocks.clone()).for_each(|(_, it)| it.is_confirmed = true);
@@ -342,6 +343,9 @@ impl Ledger {
         let pieces = pieces.into_iter().map(|(block, piece)| (block, piece.parcel)).collect();
         sim.assignments.insert((cohort.first, ack.sequence), Assignment { fields, pieces }.into());
         sim.record_ack(of.id, ack);
+        if is_movable {
+            sim.note_unbooked(ack.sequence);
+        }
         sim.recount();
         Ok(())
     }

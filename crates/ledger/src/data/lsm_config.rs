@@ -39,14 +39,16 @@ impl Default for LsmConfig {
 }
 
 impl LsmConfig {
-    /// The sequences of the batches to seal, which are all that the ledger has.
+    /// The sequences of the batches to seal, which are all that the ledger has and that cannot move.
     pub fn due_batches(&self, sim: &Simulation) -> Option<Range<u64>> {
-        let recent = &sim.recent_batches;
-        let begun = || recent.values().filter(|ack| ack.first_iteration <= sim.started).count();
-        let is_due = recent.len() >= self.seal_batches || begun() >= self.seal_begun_batches;
+        let (recent, end) = (&sim.recent_batches, sim.fixed_sequences_end());
+        let fixed = || recent.values().filter(|ack| ack.sequence < end);
+        let begun = || fixed().filter(|ack| ack.first_iteration <= sim.started).count();
+        let is_due = recent.len() >= self.seal_batches && fixed().count() >= self.seal_batches
+            || begun() >= self.seal_begun_batches;
         // A restore may yet drop its index, with the batches that came from it.
         let is_settled = sim.restoring.is_none() || !sim.has_archived_segments();
-        (is_due && is_settled).then_some(sim.lsm.batches_end..sim.next_sequence)
+        (is_due && is_settled).then_some(sim.lsm.batches_end..end)
     }
 
     /// The commits to seal.

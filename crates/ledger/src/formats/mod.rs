@@ -18,6 +18,7 @@ mod predecessors;
 pub(crate) mod rivals;
 pub(crate) mod script_marks;
 mod span_charges;
+mod taking_back;
 
 use std::cell::Cell;
 
@@ -196,7 +197,10 @@ impl Ledger {
                     self.unreserve_spans();
                     Format::V11
                 }
-                Format::V11 => Format::V12,
+                Format::V11 => {
+                    self.keep_older_inputs_first();
+                    Format::V12
+                }
                 Format::V12 => unreachable!("no format is later"),
             };
             self.locate_members();

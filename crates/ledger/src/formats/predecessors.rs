@@ -68,7 +68,7 @@ impl Ledger {
             later_batches: true,
             definition,
         };
-        let Applied::Simulation(new_id) = self.apply_fork(fork, &[], None)? else {
+        let Applied::Simulation(new_id) = self.apply_fork(fork, &[], None, None)? else {
             unreachable!("a fork gives a simulation")
         };
         let [mut old, mut new] = [id, new_id].map(|it| self.simulations.take(it));

@@ -107,11 +107,11 @@ impl Ledger {
         let Proposal { call, command, token } = proposal;
         let command =
             if self.is_revoked(token) { Command::Refuse(Error::Revoked) } else { command };
-        let Some(call) = call else { return self.apply_command(command) };
+        let Some(call) = call else { return self.apply_command(command, None) };
         if let Some(outcome) = self.sessions.recorded_result(call, self.index) {
             return outcome;
         }
-        let outcome = self.apply_command(command);
+        let outcome = self.apply_command(command, Some(call));
         self.sessions.record(call, self.index, &outcome);
         outcome
     }

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::Block;
 
 use crate::{
-    DiskId, Format, Incarnation, Index, Iteration, Ledger, Log, Member, Name, NodeHealth, ParcelId,
-    Run, SimId, Simulation, formats,
+    ANCHOR_INTERVAL, DiskId, Format, Incarnation, Index, Iteration, Ledger, Log, Member, Name,
+    NodeHealth, ParcelId, Run, SimId, Simulation, StateId, formats,
 };
 
 /// More entries, joins or simulations than any abandoned tail has.
@@ -139,6 +139,30 @@ impl Ledger {
         if self.format() >= Format::V10 {
             self.sort_abandoned_blocks();
         }
+        if self.format() >= Format::V12 {
+            self.forget_unneeded_abandonments(sim);
+        }
+    }
+
+    /// Keeps the list from growing with each cancel. An entry decides only up to the iteration at which
+    /// the next begins, so it is needed while a commit before that, or one coded against it, is kept.
+    fn forget_unneeded_abandonments(&mut self, id: SimId) {
+        let Some(sim) = self.simulations.get(&id) else { return };
+        let is_needed = |[old, new]: [&AbandonedBlocks; 2]| {
+            let (start, end) = (old.from, new.from + 2 * ANCHOR_INTERVAL);
+            let state = |iteration| StateId { sim: id, iteration };
+            !new.loaded.is_empty()
+                || start < new.from
+                    && (end > sim.oldest()
+                        || sim.leased_spans.needing(start, end).is_some()
+                        || self.checkpoints.range(state(start)..state(end)).next().is_some())
+        };
+        let first = self.abandoned_blocks.partition_point(|it| it.sim < id);
+        let pairs = self.abandoned_since(id, Index(0)).windows(2).zip(first..);
+        let unneeded = pairs.filter(|(it, _)| !is_needed([&it[0], &it[1]])).map(|(_, at)| at);
+        for position in Vec::from_iter(unneeded).into_iter().rev() {
+            self.abandoned_blocks.remove(position);
+        }
     }
 
     pub(crate) fn sort_abandoned_blocks(&mut self) {
@@ -164,7 +188,7 @@ impl Ledger {
     }
 
     /// Whether a record that a node stored at the index `stored_at` may be from an abandoned tail, or
-    /// may follow from cells that lost a [dispute](crate::Dispute), or from a batch that was set aside.
+    /// from an iteration that has been taken back.
     pub fn is_abandoned(&self, name: Name, stored_at: Index) -> bool {
         let Name::Block(id) = name else { return false };
         self.abandoned_since(id.sim, stored_at).iter().any(|it| {

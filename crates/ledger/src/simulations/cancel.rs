@@ -1,16 +1,9 @@
 //! Stops a simulation's run before it has finished, on request.
 
-use crate::{
-    ADMIN, Applied, CommandResult, Error, Format, Iteration, Ledger, Role, SimId, user_of,
-};
-
-/// A wide window starts 48 iterations at once. A batch that is sent after a cancel must not miss them
-/// all. Up to this many keep what has been computed of them.
-const MAX_STARTED_AFTER_CANCEL: Iteration = 6;
+use crate::{ADMIN, Applied, CommandResult, Error, Format, Ledger, Role, SimId, user_of};
 
 impl Ledger {
-    /// Gives up the iterations after the newest commit. Those that had started keep their batches,
-    /// unless they are many and no input has joined them. They then start anew.
+    /// Ends the run at the newest commit.
     pub(crate) fn cancel(&mut self, id: SimId) -> Result<(), Error> {
         let sim = self.simulation_mut(id)?;
         if sim.restoring.is_some() {
@@ -19,17 +12,10 @@ impl Ledger {
         sim.until = sim.committed.unwrap_or(sim.base.iteration);
         sim.stop_rule = None;
         sim.release_unwanted_records();
-        let until = sim.until;
-        if sim.started > until + MAX_STARTED_AFTER_CANCEL
-            && sim.failure.is_none()
-            && !(until + 1..=sim.started + 1).any(|it| sim.has_input(it))
-            && self.format() >= Format::V11
-        {
-            self.simulation_mut(id)?.started = until;
-            self.abandon_blocks(id, until + 1);
+        match self.format() >= Format::V12 {
+            true => self.take_back(id),
+            false => self.close_cancelled(id),
         }
-        let ahead = self.runs_of(id).filter(|(_, run)| run.opened() > until);
-        self.restart_runs(ahead.map(|(run, _)| run).collect());
         Ok(())
     }
 

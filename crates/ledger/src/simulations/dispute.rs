@@ -31,9 +31,10 @@ impl Ledger {
     }
 
     pub(crate) fn abandon_open_iterations(&mut self, run: RunId) {
-        self.set_dispute(run, None);
-        self.abandon_blocks(self.runs[&run].sim, self.runs[&run].done + 1);
-        self.restart_runs(vec![run]);
+        match self.format() >= Format::V12 {
+            true => self.take_back(self.runs[&run].sim),
+            false => self.close_abandoned(run),
+        }
     }
 
     /// Ends the dispute of `run` against the node `faulty`. Its blocks count in no other run either.

@@ -59,12 +59,18 @@ impl Ledger {
     pub(crate) fn fail(&mut self, sim: SimId, mut failure: SimulationFailure) {
         failure.message.truncate(failure.message.floor_char_boundary(FAILURE_BYTES as usize));
         failure.message.shrink_to_fit();
-        let last_good = failure.iteration - 1;
+        let failed = failure.iteration;
         let recorded = &mut self.simulations.get_mut(&sim).expect("the simulation exists").failure;
         if recorded.as_ref().is_none_or(|earlier| failure.iteration < earlier.iteration) {
             *recorded = Some(failure);
         }
-        self.runs.update(sim, |run| run.open.truncate(last_good.saturating_sub(run.done) as usize));
+        if self.format() < Format::V12 {
+            return self.close_failed(sim, failed);
+        }
+        self.take_back(sim);
+        let closed =
+            self.runs_of(sim).filter(|(_, it)| !it.open.is_empty() && it.opened() >= failed);
+        self.restart_runs(closed.map(|(run, _)| run).collect());
     }
 
     /// Fails a simulation after two nodes computed different cells. Nodes may keep the wrong block
@@ -91,6 +97,9 @@ impl Ledger {
         }
         run.open.clear();
         self.simulations.get_mut(&sim).expect("it has a run").verification.fail_replay(failure);
+        if self.format() >= Format::V12 {
+            self.restart_runs(vec![id]);
+        }
     }
 
     /// Lets a simulation that failed try again.

@@ -7,8 +7,8 @@ use super::fork_fields::check_kept_fields;
 use super::simulation::taken;
 use crate::data::lease::Hold;
 use crate::{
-    Ack, Applied, Checkpoint, CommandResult, Definition, Error, Format, Iteration, Ledger, NewFile,
-    Resource, SimId, Simulation, StateId,
+    Ack, Applied, Call, Checkpoint, CommandResult, Definition, Error, Format, Iteration, Ledger,
+    NewFile, Resource, SimId, Simulation, StateId,
 };
 
 /// A request for a new simulation that continues from a commit of another, with the batches that
@@ -30,7 +30,7 @@ pub struct Fork {
 }
 
 impl Fork {
-    /// Stands for the parent's newest commit when the fork is first logged. A commit that was chosen
+    /// Stands for the parent's newest commit when its call is first logged. A commit that was chosen
     /// earlier might have expired by then.
     pub const NEWEST: Iteration = Iteration::MAX;
 }
@@ -43,11 +43,12 @@ impl Ledger {
         mut fork: Fork,
         without: &[Ack],
         module: Option<&NewFile>,
+        call: Option<Call>,
     ) -> CommandResult {
         let names_commit = fork.iteration != Fork::NEWEST && self.format() >= Format::V10;
-        self.choose_commit(&mut fork);
-        let pending = self.take_pending_fork(&fork);
-        let outcome = self.fork(fork, names_commit, without, module);
+        self.choose_commit(&mut fork, call);
+        let pending = self.take_pending_forks(&fork, call);
+        let outcome = self.fork(fork, names_commit, without, module, call);
         pending.into_iter().for_each(|commit| self.end_unwanted_forking(commit));
         outcome
     }
@@ -58,6 +59,7 @@ impl Ledger {
         names_commit: bool,
         without: &[Ack],
         module: Option<&NewFile>,
+        call: Option<Call>,
     ) -> CommandResult {
         let parent = self.simulation(fork.parent)?;
         let (base, from) = (parent.state(fork.iteration), fork.iteration);
@@ -102,7 +104,7 @@ impl Ledger {
         // A fork cannot recompute its first commit, so that commit needs all its copies first.
         let is_copied = self.has_copies(base, self.copies_wanted());
         if !is_copied && self.format() < Format::V7 {
-            return self.copy_for_fork(fork.parent, from, None);
+            return self.copy_for_fork(fork.parent, from, None, call);
         }
         let id = SimId(self.last_sim.0 + 1);
         let module_file = module.map_or(parent.module_file, |file| file.id);
@@ -145,7 +147,7 @@ impl Ledger {
         self.check_quota(&child.definition, child.holdings())?;
         self.check_memory_for_metadata(None, &child)?;
         if !is_copied {
-            return self.copy_for_fork(fork.parent, from, Some(child));
+            return self.copy_for_fork(fork.parent, from, Some(child), call);
         }
         self.check_step_memory(&child.definition, self.checkpoints[&base].plan())?;
         let initial = (!shares_blocks).then(|| self.prepare_loading(fork.parent, base, &child));
@@ -187,6 +189,7 @@ impl Ledger {
         parent: SimId,
         from: Iteration,
         child: Option<Simulation>,
+        call: Option<Call>,
     ) -> CommandResult {
         let limited = child.as_ref().map(|it| &it.definition).filter(|it| !self.is_exempt(it));
         let is_exempt = child.is_some() && limited.is_none() && self.format() >= Format::V7;
@@ -194,7 +197,7 @@ impl Ledger {
         let sim = self.simulation_mut(parent)?;
         sim.leases.entry(from).or_default().has_exempt_waiter |= is_exempt;
         sim.forking.insert(from);
-        child.into_iter().for_each(|child| self.pending_forks.add(parent, child));
+        child.into_iter().for_each(|child| self.pending_forks.add(parent, child, call));
         Err(Error::Unavailable("the commit is being copied; try again".into()))
     }
 

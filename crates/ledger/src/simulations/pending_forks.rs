@@ -2,13 +2,15 @@
 //!
 //! Those copies reserve disk. So its owner is charged the bytes that the fork will hold, until
 //! it is made or refused, or until the lease on its commit ends.
+//!
+//! Every attempt of one call forks the commit that was newest at the first. Another call chooses anew.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::users::usage::Holding;
-use crate::{Fork, Format, Iteration, Ledger, Resource, SimId, Simulation};
+use crate::{Call, CallerId, Fork, Format, Iteration, Ledger, Resource, SimId, Simulation};
 
 /// A commit of the parent.
 type Start = (SimId, Iteration);
@@ -24,6 +26,13 @@ struct PendingFork {
     holdings: [(Resource, u64); 2],
     #[serde(with = "crate::since_format_10")]
     names_commit: bool,
+    /// The call that waits. Its attempts may differ in [`Call::after`].
+    #[serde(with = "crate::since_format_12")]
+    call: Option<(CallerId, u64)>,
+}
+
+fn identity(call: Option<Call>) -> Option<(CallerId, u64)> {
+    call.map(|it| (it.caller, it.sequence))
 }
 
 fn names_commit(fork: &Simulation) -> bool {
@@ -32,11 +41,11 @@ fn names_commit(fork: &Simulation) -> bool {
 
 impl PendingForks {
     /// Charges for `child`, which will continue from a commit of `parent`.
-    pub fn add(&mut self, parent: SimId, child: Simulation) {
+    pub fn add(&mut self, parent: SimId, child: Simulation, call: Option<Call>) {
         let (owner, has_priority) = (child.definition.owner.clone(), child.definition.priority > 0);
         let holdings = [Resource::LedgerBytes, Resource::DiskBytes].map(|it| (it, child.holds(it)));
-        let pending =
-            PendingFork { owner, has_priority, holdings, names_commit: names_commit(&child) };
+        let (names_commit, call) = (names_commit(&child), identity(call));
+        let pending = PendingFork { owner, has_priority, holdings, names_commit, call };
         self.0.insert(((parent, child.base.iteration), child.name), pending);
     }
 
@@ -49,21 +58,29 @@ impl PendingForks {
 }
 
 impl Ledger {
-    /// The commit of `parent` that the fork `name` waits for.
-    pub fn awaited_by_fork(&self, parent: SimId, name: &str) -> Option<Iteration> {
-        let mut pending = self.pending_forks.0.keys();
-        pending.find(|((sim, _), fork)| *sim == parent && fork == name).map(|&((_, k), _)| k)
+    /// The commit of `parent` for which this call to make the fork `name` waits.
+    pub fn awaited_by_fork(
+        &self,
+        parent: SimId,
+        name: &str,
+        call: Option<Call>,
+    ) -> Option<Iteration> {
+        let is_of_call =
+            |it: &PendingFork| self.format() < Format::V12 || it.call == identity(call);
+        let mut own =
+            self.pending_forks.0.iter().filter(|(_, it)| is_of_call(it)).map(|(key, _)| key);
+        own.find(|((sim, _), fork)| *sim == parent && fork == name).map(|&((_, k), _)| k)
     }
 
-    /// Replaces [`Fork::NEWEST`] by a commit, which is the same for every attempt.
-    pub(crate) fn choose_commit(&self, fork: &mut Fork) {
+    /// Replaces [`Fork::NEWEST`] by a commit, which is the same for every attempt of one call.
+    pub(crate) fn choose_commit(&self, fork: &mut Fork, call: Option<Call>) {
         if fork.iteration == Fork::NEWEST && self.format() >= Format::V7 {
             let first = |it: &Simulation| match self.format() >= Format::V10 {
                 true => it.first_commit,
                 false => it.base.iteration,
             };
             let made = self.named(&fork.name).filter(|it| !names_commit(it)).map(first);
-            let awaited = self.awaited_by_fork(fork.parent, &fork.name).filter(|&k| {
+            let awaited = self.awaited_by_fork(fork.parent, &fork.name, call).filter(|&k| {
                 !self.pending_forks.0[&((fork.parent, k), fork.name.clone())].names_commit
             });
             let newest = || self.simulations.get(&fork.parent)?.committed;
@@ -72,10 +89,15 @@ impl Ledger {
         }
     }
 
-    /// Ends the charge for an earlier attempt at `fork`. Returns its commit, if there was one.
-    pub(crate) fn take_pending_fork(&mut self, fork: &Fork) -> Option<Start> {
-        let start = (fork.parent, fork.iteration);
-        self.pending_forks.0.remove(&(start, fork.name.clone())).map(|_| start)
+    /// Ends the charges for an earlier attempt at `fork`, and for the calls with its name that its
+    /// caller has given up. Returns their commits.
+    pub(crate) fn take_pending_forks(&mut self, fork: &Fork, call: Option<Call>) -> Vec<Start> {
+        let caller = call.filter(|_| self.format() >= Format::V12).map(|it| it.caller);
+        let is_over = |((parent, k), name): &(Start, String), it: &mut PendingFork| {
+            let is_given_up = it.call.is_some_and(|(old, _)| Some(old) == caller);
+            (*parent, name) == (fork.parent, &fork.name) && (*k == fork.iteration || is_given_up)
+        };
+        self.pending_forks.0.extract_if(.., is_over).map(|((start, _), _)| start).collect()
     }
 
     /// Stops keeping a commit for forks, unless one still waits for it.

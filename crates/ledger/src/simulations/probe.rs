@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::{Cell, Cells, Dtype, Grid, Region};
 
 use crate::data::settings::{SEAL_COMMITS, SEAL_READING_BYTES};
-use crate::{Definition, Error, Fields, Iteration, Ledger, SimId, Simulation};
+use crate::{Definition, Error, Fields, Format, Iteration, Ledger, SimId, Simulation};
 
 const MAX_PROBES: usize = 64;
 /// The most readings in one commit. Every node receives them with the commit's entry.
@@ -121,7 +121,7 @@ impl SamplePlace {
 
 impl Simulation {
     /// The probes whose readings `iteration` has. Each has a fixed place, so this includes any that
-    /// begins later than a newer one, as it may once batches have been set aside.
+    /// begins later than a newer one, as it may if an earlier format added it.
     fn recorders_at(&self, iteration: Iteration) -> &[Recorder] {
         let last = self.recorders.iter().rposition(|recorder| recorder.first <= iteration);
         &self.recorders[..last.map_or(0, |last| last + 1)]
@@ -251,6 +251,9 @@ impl Ledger {
         let readings = sim.check_probe(&probe)?;
         let mut probed = sim.clone();
         probed.recorders.push(Recorder { probe: probe.into(), first: sim.started + 1, readings });
+        if self.format() >= Format::V12 {
+            probed.note_probe();
+        }
         probed.note_change();
         probed.recount();
         let more = probed.holdings().map(|(it, then)| (it, then.saturating_sub(sim.holds(it))));

@@ -1,7 +1,7 @@
 //! Lets a failed simulation go on without some of its batches.
 //!
 //! Each batch gets a *mark*: the failed iteration, from which on it takes no part. Nodes may hold
-//! blocks that were computed with it, so all blocks after the last commit are abandoned.
+//! blocks that were computed with it, so the iterations after the last commit are taken back.
 //!
 //! Steps use the batch with its shortened lifetime. A fork of an earlier commit, and the archive,
 //! take it as it was acknowledged, so they do not depend on when the batch was set aside.
@@ -221,11 +221,13 @@ impl Ledger {
         sim.succession.set_aside.0.extend(acks.iter().map(|ack| (ack.sequence, failed)));
         sim.shorten_batches();
         (sim.failure, sim.mismatch, sim.dispute, sim.crashes) = Default::default();
-        // A corrected batch can join the failed iteration, ahead of those that were sent before it.
-        (sim.started, sim.has_bookings) = (failed - 1, true);
+        sim.has_bookings = true;
         sim.note_change();
+        if self.format() < Format::V12 {
+            self.close_set_aside(id, failed);
+        }
         self.cancel(id)?;
-        self.abandon_blocks(id, failed);
+        // A run relies on its cohorts only growing.
         self.restart_runs(self.runs_of(id).map(|(run, _)| run).collect());
         Ok(())
     }

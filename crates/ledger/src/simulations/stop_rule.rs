@@ -48,13 +48,19 @@ impl Simulation {
         self.beginning(iteration).next().is_some() || !self.assigned(iteration).is_empty()
     }
 
+    /// The first commit at which a run that is under way with `rule` may end, or else 0. No later
+    /// call lowers it, or it would end that run before the commits that count for its caller.
+    fn stop_from_of(&self, rule: StopRule) -> Iteration {
+        self.stop_rule.filter(|&it| it == rule).map_or(0, |_| self.stop_from)
+    }
+
     /// Whether nothing has been sent since the most recent rule. A booking from before is not new.
     fn has_only_rules_input(&self) -> bool {
         self.batches_before_rule == Some(self.next_sequence)
     }
 
     /// The last iteration in which input enters, of those after `commit` that have started or are
-    /// next. There are several after a cancel.
+    /// next.
     fn last_new_input(&self, commit: Iteration) -> Option<Iteration> {
         (commit + 1..=self.started + 1).rfind(|&iteration| self.has_input(iteration))
     }
@@ -111,7 +117,8 @@ impl Ledger {
                 sim.name
             )));
         }
-        self.begin_rule(id, until, rule, stop_from)?;
+        let under_way = if self.format() >= Format::V12 { sim.stop_from_of(rule) } else { 0 };
+        self.begin_rule(id, until, rule, stop_from.max(under_way))?;
         if newest == until {
             return Ok(until);
         }
@@ -157,9 +164,7 @@ impl Ledger {
                 sim.name
             )));
         }
-        // Another caller's run with this rule must not end before the commits that count for it.
-        let under_way = sim.stop_rule.filter(|&it| it == rule).map_or(0, |_| sim.stop_from);
-        self.begin_rule(id, until, rule, unchecked.max(under_way))?;
+        self.begin_rule(id, until, rule, unchecked.max(sim.stop_from_of(rule)))?;
         Ok(unchecked)
     }
 

@@ -163,9 +163,15 @@ fn check(before: &Ledger, ledger: &Ledger) {
         if ledger.format() >= Format::V12 {
             let heads = ledger.runs_of(sim.id).filter(|(_, run)| run.replay_to.is_none());
             assert_eq!(heads.count(), 1);
+            let has_stopped = sim.committed >= Some(sim.until) || sim.failure.is_some();
+            assert!(!has_stopped || Some(sim.started) <= sim.committed);
         }
     }
-    assert!(ledger.runs.values().all(|run| ledger.simulations.contains_key(&run.sim)));
+    for (id, run) in ledger.runs.iter() {
+        assert!(ledger.simulations.contains_key(&run.sim));
+        // The leader keeps a run's receipts, and nodes release the records of what is closed.
+        assert!(before.runs.get(id).is_none_or(|it| it.opened() <= run.opened()));
+    }
 }
 
 proptest! {

@@ -1,7 +1,8 @@
 //! Which batches a fork takes, and when a second request with its name is the same fork.
 
 use stratus_ledger::{
-    Ack, Applied, Command, CommandResult, Commit, Decision, Error, Fork, Holdings, Simulation,
+    Ack, Applied, Call, CallerId, Command, CommandResult, Commit, Decision, Error, Fork, Holdings,
+    Simulation,
 };
 
 use crate::age::Forecast;
@@ -155,6 +156,31 @@ fn the_newest_commit_does_not_expire_while_forks_wait_for_its_copies() {
         assert_eq!(forecast.cluster.ledger().named(name).unwrap().base, state);
     }
     assert_eq!(forecast.simulation().oldest(), 50);
+}
+
+#[test]
+fn each_call_forks_the_commit_that_was_newest_at_its_own_first_attempt() {
+    let mut forecast = Forecast::new(1);
+    let parent = forecast.sim;
+    let attempt = |forecast: &mut Forecast, (caller, sequence): (u64, u64)| {
+        let (name, definition) = ("fork".into(), (*forecast.simulation().definition).clone());
+        let (iteration, without) = (Fork::NEWEST, Vec::new());
+        let fork = Fork { parent, iteration, name, without, later_batches: false, definition };
+        let command = Command::Fork(fork.into(), Vec::new(), None);
+        let mut entry = forecast.cluster.entry(Vec::new(), vec![command]);
+        let call = Some(Call { caller: CallerId(caller), sequence, after: <_>::default() });
+        entry.commands[0].call = call;
+        assert!(matches!(forecast.cluster.append(&entry)[0], Err(Error::Unavailable(_))));
+        forecast.cluster.ledger().awaited_by_fork(parent, "fork", call).unwrap()
+    };
+    forecast.start_through(9);
+    let run = forecast.cluster.ledger().head(parent).unwrap().0;
+    let awaited = [(1, 1), (1, 1), (2, 1), (1, 1), (1, 2)].map(|call| {
+        forecast.cluster.apply_decision(Decision::Commit(run, Commit::default()));
+        attempt(&mut forecast, call)
+    });
+    assert_eq!(awaited, [1, 1, 3, 1, 5]);
+    assert_eq!(forecast.simulation().forking, [3, 5].into());
 }
 
 #[test]

@@ -22,4 +22,5 @@ mod quotas;
 mod racks;
 mod run_space;
 mod seats;
+mod taking_back;
 mod verdicts;

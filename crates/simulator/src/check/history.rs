@@ -22,7 +22,10 @@ impl World {
         all.sort_by_key(|(_, ack)| ack.sequence);
         let is_excused =
             |(_, ack): &(String, Ack)| page.next.is_none() && ack.sequence >= known.end;
-        all.strip_prefix(&page.items[..]).is_some_and(|unlisted| unlisted.iter().all(is_excused))
+        let as_now =
+            |(id, ack): &(String, Ack)| (id.clone(), self.oracle.after_move(sim.id, id, *ack));
+        let listed = Vec::from_iter(page.items.iter().map(as_now));
+        all.strip_prefix(&listed[..]).is_some_and(|unlisted| unlisted.iter().all(is_excused))
     }
 
     /// Whether `page` has consecutive commits from the first of `known` on, with the reference's

@@ -8,7 +8,7 @@ use stratus_protocol::ledger::{
 };
 use stratus_protocol::{Iteration, Ledger, Log, SimId};
 
-use super::{Batches, Promise, Seen, reference};
+use super::{Batches, Promise, Seen, moves, reference};
 use crate::wrong_bits::TrustedStepWasWrong;
 use crate::{World, model};
 
@@ -53,17 +53,20 @@ impl World {
         // Forks come first, while their parents are still known as they were before the entry.
         for sim in ledger.simulations.values().rev() {
             let seen = self.oracle.simulations.get(&sim.id).cloned();
-            let mut seen = seen.unwrap_or_else(|| self.check_origin(sim));
+            let mut seen = seen.unwrap_or_else(|| self.check_origin(ledger, sim));
             let due = sim.committed.unwrap_or(0).saturating_sub(sim.definition.retention);
             seen.retained_from = seen.retained_from.max(due);
             let had_started = seen.started;
             if self.oracle.check_marks(sim, &seen.batches) {
                 self.marks.insert("a batch was set aside");
-                seen.started = sim.started;
             }
             let is_abandoned = ledger.last_abandonment(sim.id) == Some(ledger.index);
-            if is_abandoned && Some(sim.started) == sim.committed && !seen.has_failed {
-                self.marks.insert("a cancel let iterations start anew");
+            let (starts_anew, unmoved) = (moves::starts_anew(ledger, sim), seen.batches.clone());
+            if starts_anew {
+                let is_cancelled = sim.failure.is_none();
+                self.marks.extend(is_cancelled.then_some("a cancel let iterations start anew"));
+                let has_moved = self.oracle.move_up(sim, &mut seen.batches);
+                self.marks.extend(has_moved.then_some("a batch moved up"));
                 seen.started = sim.started;
             } else if is_abandoned
                 && !seen.has_failed
@@ -77,8 +80,11 @@ impl World {
             {
                 self.marks.insert("an archived anchor expired");
             }
-            self.check_probes(sim, had_started);
+            self.check_probes(sim, had_started, starts_anew);
             self.check_commits(sim, &seen, &batches, owed);
+            if !seen.has_failed {
+                self.check_failure(sim, &unmoved);
+            }
             stopped.extend(self.check_stop(sim, &seen, &batches).then_some(sim.id));
             ledger.runs_of(sim.id).for_each(|(_, run)| self.check_opened(sim, run));
             let (committed, started) = (sim.committed, sim.started);
@@ -101,7 +107,7 @@ impl World {
     }
 
     /// A fork starts with the batches of its commit, and later ones only if it asks for them.
-    fn check_origin(&mut self, sim: &Simulation) -> Seen {
+    fn check_origin(&mut self, ledger: &Ledger, sim: &Simulation) -> Seen {
         self.oracle.origins.insert(sim.id, sim.clone());
         let Some(fork) = self.oracle.forks.get(&sim.name) else {
             let cells = Cells::new(
@@ -120,7 +126,11 @@ impl World {
         batches.extend(sim.recent_batches.clone());
         for (id, ack) in &parent.batches {
             let is_due = self.oracle.inherits(fork, id, ack);
-            let fits = batches.get(id) == is_due.then_some(ack);
+            // The entry may have moved the parent's batches up before it made the fork.
+            let moved =
+                ledger.simulations.get(&fork.parent).and_then(|it| it.recent_batches.get(id));
+            let fits = batches.get(id) == is_due.then_some(ack)
+                || is_due && moved.is_some() && batches.get(id) == moved;
             Promise::ExactlyOnce.require(fits, format_args!("{name} inherits {id} wrongly"));
         }
         Seen {
@@ -207,7 +217,12 @@ impl World {
             Promise::Progress
                 .require(is_right, format_args!("a replay of {name} failed: {message}"));
         }
-        if let Some(failure) = sim.failure.as_ref().filter(|_| !seen.has_failed) {
+    }
+
+    /// Checks a new failure, if there is one. `batches` are as they were before it.
+    fn check_failure(&mut self, sim: &Simulation, batches: &Batches) {
+        if let Some((failure, newest)) = sim.failure.as_ref().zip(sim.committed) {
+            let name = &sim.name;
             self.marks.insert("a model failed");
             let crashes = self.oracle.crashes.get(&sim.id).map_or(&[][..], Vec::as_slice);
             let keeps_crashing = crashes.len() >= 3 && crashes.iter().any(|it| *it != crashes[0]);

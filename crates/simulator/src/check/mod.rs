@@ -31,6 +31,7 @@ mod history;
 mod leaderless;
 mod leases;
 mod log;
+mod moves;
 mod probes;
 mod racks;
 mod reference;
@@ -97,6 +98,8 @@ pub(crate) struct Oracle {
     pub assignments: BTreeMap<String, crate::assignments::Assigned>,
     /// The batches that each simulation has set aside.
     marks: BTreeMap<SimId, set_aside::Marks>,
+    /// The first iteration that each batch had before it moved up, by its sequence.
+    moved: BTreeMap<(SimId, u64), Iteration>,
     /// The probes that clients have sent, by name.
     probes: BTreeMap<String, Probe>,
     /// The first iteration of each probe of each simulation.

@@ -12,8 +12,9 @@ use crate::World;
 
 impl World {
     /// Checks that a new probe is as it was sent and begins in the next iteration, and that no
-    /// probe changes. `started` is from before the entry.
-    pub(super) fn check_probes(&mut self, sim: &Simulation, started: Iteration) {
+    /// probe changes, except to move up if iterations start anew. `started` is from before the entry.
+    pub(super) fn check_probes(&mut self, sim: &Simulation, started: Iteration, starts_anew: bool) {
+        let latest = if starts_anew { sim.started + 1 } else { Iteration::MAX };
         let known = self.oracle.probe_starts.entry(sim.id).or_default();
         let how = format_args!("a probe of {} is not as it should be", sim.name);
         Promise::Durable.require(sim.recorders.len() >= known.len(), how);
@@ -21,7 +22,8 @@ impl World {
             let is_next = (started.min(sim.started) + 1..=started.max(sim.started) + 1)
                 .contains(&recorder.first);
             let old = known.insert(recorder.probe.name.clone(), recorder.first);
-            let is_right = old.map_or(is_next, |first| first == recorder.first)
+            let is_right = old.map_or(is_next, |first| first.min(latest) == recorder.first)
+                && recorder.first <= latest
                 && self.oracle.probes[&recorder.probe.name] == *recorder.probe;
             Promise::Durable.require(is_right, how);
         }

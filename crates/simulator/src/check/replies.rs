@@ -214,7 +214,10 @@ impl World {
                 Response::Ack(ack),
             ) => (
                 Promise::Acknowledged,
-                now.is_none_or(|sim| self.oracle.batches(sim.id).get(id) == Some(ack)),
+                now.is_none_or(|sim| {
+                    self.oracle.batches(sim.id).get(id)
+                        == Some(&self.oracle.after_move(sim.id, id, *ack))
+                }),
             ),
             (&Request::Batches { from, .. }, Response::Batches(page)) => {
                 let keys = from..then.known_ends.0;

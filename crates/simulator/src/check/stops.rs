@@ -155,8 +155,9 @@ impl Oracle {
         let newest_counts = waiting.is_none() && self.statistic(sim.id, newest).is_some();
         let repeated = of_this_rule(rules.current).filter(|_| nothing_was_sent);
         let first = repeated.or(waiting).unwrap_or(0).max(newest + u64::from(!newest_counts));
-        rules.current = Some((rule, first));
-        if first == newest && self.meets(sim.id, newest, rule) {
+        let stop_from = first.max(of_this_rule(rules.current).unwrap_or(0));
+        rules.current = Some((rule, stop_from));
+        if stop_from == newest && self.meets(sim.id, newest, rule) {
             rules.met = rules.current.take();
         }
         first.min(until)
@@ -185,7 +186,10 @@ impl Oracle {
     /// The last iteration in which acknowledged input enters, but for bookings that are not yet due.
     fn last_waiting_input(&self, sim: &Simulation) -> Option<Iteration> {
         let due = sim.committed.unwrap_or(0) + 1..=sim.started + 1;
-        let waiting = self.batches(sim.id).values().filter(|ack| {
+        // A later command of the entry may have moved those that are not sealed.
+        let acks =
+            self.batches(sim.id).iter().map(|(id, ack)| sim.recent_batches.get(id).unwrap_or(ack));
+        let waiting = acks.filter(|ack| {
             ack.sequence < sim.next_sequence
                 && !sim.succession.set_aside.0.contains_key(&ack.sequence)
         });

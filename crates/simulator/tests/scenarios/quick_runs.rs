@@ -98,17 +98,43 @@ fn a_batch_joins_the_first_iteration_that_has_not_started() {
 fn a_batch_that_follows_a_cancel_does_not_miss_a_wide_window() {
     each_seed(|seed| {
         let mut scene = under_way(seed, 3);
-        let (sim, mut next) = (scene.sim, 0);
+        let sim = scene.sim;
         for id in ["a", "b", "c"] {
             scene.world.call(Request::Cancel { sim }).unwrap();
             let (committed, first) =
                 (scene.simulation().committed.unwrap(), scene.observe(id).first_iteration);
-            assert!(first <= committed + 7, "{first} after {committed}");
-            next += u32::from(first == committed + 1);
+            assert_eq!(first, committed + 1);
             scene.start_running(1 << 20);
             advance(&mut scene, 150);
         }
-        assert!(next > 0 && scene.world.ledger().last_abandonment(sim).is_some());
+        assert!(scene.world.ledger().last_abandonment(sim).is_some());
+        stop_and_check(scene);
+    });
+}
+
+/// The world compares each commit with the reference, and so finds a batch that one lacks.
+#[test]
+fn batches_before_and_after_quick_cancels_join_the_next_commit() {
+    each_seed(|seed| {
+        let mut scene = under_way(seed, 3);
+        let (sim, mut moves) = (scene.sim, 0);
+        for round in 0..6 {
+            let older = scene.observe(&format!("older-{round}"));
+            let named = older.first_iteration;
+            scene.world.call(Request::Cancel { sim }).unwrap();
+            let next = scene.simulation().committed.unwrap() + 1;
+            let parcels = scene.simulation().beginning(named.min(next));
+            assert!(parcels.flat_map(|it| &it.sequences).any(|&it| it == Some(older.sequence)));
+            moves += u32::from(next < named);
+
+            scene.world.run(sim, named).unwrap();
+            scene.world.call(Request::Cancel { sim }).unwrap();
+            let next = scene.simulation().committed.unwrap() + 1;
+            assert_eq!(scene.observe(&format!("newer-{round}")).first_iteration, next);
+            scene.start_running(1 << 20);
+            advance(&mut scene, 150);
+        }
+        assert!(moves > 0);
         stop_and_check(scene);
     });
 }

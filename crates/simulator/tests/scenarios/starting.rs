@@ -49,7 +49,8 @@ fn a_cancel_closes_the_iterations_that_have_not_started() {
         scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
         scene.world.pass(60 * SECOND);
         assert!(scene.simulation().committed <= Some(1));
-        assert_eq!(scene.observe("batch").first_iteration, 2);
+        let next = scene.simulation().committed.unwrap() + 1;
+        assert_eq!(scene.observe("batch").first_iteration, next);
         scene.world.run(scene.sim, 4).unwrap();
     });
 }

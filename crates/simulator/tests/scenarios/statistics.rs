@@ -91,6 +91,19 @@ fn a_rule_that_is_asked_for_again_during_its_run_takes_in_a_new_batch() {
 }
 
 #[test]
+fn a_second_caller_of_a_rule_does_not_end_the_run_before_the_first_callers_commit() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.set_times(SECOND / 1_000, SECOND / 2_000);
+        let (sim, until, rule) = (scene.sim, UNTIL, StopRule { statistic: 0, below: f64::MAX });
+        scene.world.call(Request::RunAfter { sim, until, rule, after: 30 }).unwrap();
+        assert!(scene.observe("other").first_iteration < 20);
+        scene.world.call(Request::RunWithStop { sim, until, rule }).unwrap();
+        assert_eq!(await_stop(&mut scene), 31);
+    });
+}
+
+#[test]
 fn a_rule_after_a_commit_gives_the_same_commit_whenever_it_is_asked_for() {
     each_seed(|seed| {
         let (rule, stop) = rule_and_stop(seed);

@@ -57,14 +57,14 @@ fn cancel_and_delete_free_every_thread_within_a_second() {
 }
 
 #[test]
-fn a_cancelled_iteration_keeps_its_batches_and_the_next_run_commits_it() {
+fn a_cancelled_iteration_starts_anew_and_the_next_run_commits_it() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
         start_slow_steps(&mut scene);
         scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
         assert_eq!((scene.simulation().committed, scene.simulation().until), (Some(2), 2));
         let first_iteration = scene.observe("after the cancel").first_iteration;
-        assert!(first_iteration > 3);
+        assert_eq!(first_iteration, 3);
         scene.world.run(scene.sim, first_iteration + 1).unwrap();
     });
 }
