@@ -23,7 +23,7 @@ from http_api.client import SHAPE, Client, definition, initial
 
 pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
 
-DOCUMENTED = {200, 400, 401, 403, 404, 405, 409, 410, 413, 414, 422, 429, 503, 507}
+DOCUMENTED = {200, 400, 401, 403, 404, 405, 409, 410, 413, 414, 422, 426, 429, 503, 507}
 NUMBERS = [0, 1, 2, 3, -1, 49, 50, 128, 1 << 16, 1 << 30, (1 << 32) - 1, 1 << 48, (1 << 64) - 1]
 ODDITIES = [None, True, "", "*", "..", "\0", "é" * 300, "newest", "~1", "t", 0.5, 1e308, [], {}]
 #: A longer run would keep the cluster busy computing, and leave less time for fuzzing.

@@ -9,7 +9,7 @@ MADE_IDS = ["0123456789abcdef" * 2, "scan.parquet%230"]
 
 
 def assert_told_to_upgrade(answer):
-    assert answer.error == (409, "conflict")
+    assert answer.error == (426, "old_client")
     assert b"upgrade the client" in answer.body
 
 

@@ -2,6 +2,9 @@
 //!
 //! Versions differ in the ids that they make for batches, so two of them could count the same rows
 //! twice. Other programs choose their own ids, and need not state a version.
+//!
+//! The refusal is neither 400 nor 409, for which the cycling service of earlier releases rejects
+//! the file that it is sending.
 
 use axum::http::{HeaderMap, header};
 
@@ -25,7 +28,7 @@ pub(crate) fn check(headers: &HeaderMap) -> Result<()> {
     let is_python = agent.is_some_and(|it| it.starts_with(AGENT_OF_VERSION_2.as_bytes()));
     let oldest = if is_python { MIN_PYTHON_VERSION } else { MIN_VERSION };
     match stated(headers)? {
-        Some(version) if version < oldest => Err(Kind::Conflict.with_message(
+        Some(version) if version < oldest => Err(Kind::OldClient.with_message(
             "this client is too old for the cluster; upgrade the client to the nodes' release",
         )),
         _ => Ok(()),
@@ -37,14 +40,14 @@ pub(crate) fn check(headers: &HeaderMap) -> Result<()> {
 pub(crate) fn check_batch(headers: &HeaderMap, simulation: &str, id: &str) -> Result<()> {
     let hash = id.strip_prefix(TABLE_IDS.1).and_then(|rest| rest.split('-').next());
     if hash.is_some_and(is_hash) && stated(headers)?.is_some_and(|it| it < TABLE_IDS.0) {
-        return Err(Kind::Conflict.with_message(
+        return Err(Kind::OldClient.with_message(
             "this client gives tables other ids than the cluster's release, and could count rows \
              twice; upgrade the client, or give the batch an id",
         ));
     }
     let is_part = id.rsplit_once('#').is_some_and(|(_, row)| row.parse::<u64>().is_ok());
     if simulation.starts_with('~') && (is_hash(id) || is_part) && stated(headers)?.is_none() {
-        return Err(Kind::Conflict.with_message(format!(
+        return Err(Kind::OldClient.with_message(format!(
             "the client of Stratus 0.2.0 makes ids such as {id:?}, and could count rows twice; \
              upgrade the client. Any other program can send 'Stratus-Client: {MIN_VERSION}'"
         )));

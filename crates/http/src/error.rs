@@ -29,6 +29,7 @@ pub(crate) enum Kind {
     BadRange = 416,
     Misdirected = 421,
     Failed = 422,
+    OldClient = 426,
     Busy = 429,
     Unavailable = 503,
     NoRoom = 507,
