@@ -78,6 +78,22 @@ class ClusterFolder:
         """The HTTP addresses of the recorded nodes."""
         return [node["url"] for node in self.read()["nodes"]]
 
+    def member_urls(self) -> list[str]:
+        """The HTTP addresses of the members that this folder's nodes last knew of.
+
+        There are none for a launcher, which records its nodes itself, and whose earlier machines
+        may be someone else's by now.
+        """
+        if self.read().keys() != {"nodes"}:
+            return []
+        # A node writes the first list while it votes, and otherwise the second.
+        lists = (self.path / "members" / it for it in ("list.json", "voters.json"))
+        try:
+            newest = max(filter(Path.exists, lists), key=lambda it: it.stat().st_mtime)
+            return [it["url"] for it in json.loads(newest.read_text())]
+        except (OSError, ValueError, LookupError, TypeError):
+            return []
+
 
 def state_folder() -> Path:
     """Where this account's clients and nodes leave things for its other processes."""

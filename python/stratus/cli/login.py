@@ -8,7 +8,7 @@ from typing import Any
 
 import click
 
-from stratus.client.cluster import Cluster, connect
+from stratus.client.cluster import Cluster, connect, logged_in, transport_to
 from stratus.client.credential import Credential
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport
 from stratus.client.trust import node_url, trusting
@@ -53,13 +53,20 @@ def log_in(
     where: str, token_file: Path | None, ca: str | None, timeout_s: float = DEFAULT_TIMEOUT_S
 ) -> Cluster:
     """Connects as a command's options say."""
+    return logged_in(transport(where, token_file, ca, timeout_s), where)
+
+
+def transport(
+    where: str, token_file: Path | None, ca: str | None, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> Transport:
+    """The transport that `log_in` uses."""
     token = token_file or os.environ.get("STRATUS_TOKEN")
     if _seems_stopped(where):
         # They may run in another container, so try briefly, but only where they prove themselves.
         if any(node_url(url).startswith("http:") for url in ClusterFolder(where).urls()):
             raise UnavailableError(f"The nodes of {where} are stopped. `stratus up` starts them.")
         connect(where, token, ca=ca, timeout_s=BRIEF_S).close()
-    return connect(where, token, ca=ca, timeout_s=timeout_s)
+    return transport_to(where, token, ca, timeout_s)
 
 
 def one_node(url: str, where: str, token_file: Path | None, ca: str | None) -> Transport:

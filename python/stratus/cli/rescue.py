@@ -46,7 +46,8 @@ def rescue(
     that were left out.
     """
     connect = partial(login.one_node, where=where, token_file=token_file, ca=ca)
-    nodes = _survey(connect, [*urls, *ClusterFolder(where).urls()])
+    folder = ClusterFolder(where)
+    nodes = _survey(connect, [*urls, *folder.urls(), *folder.member_urls()])
     founder, others = _choose(nodes)
     has_begun = founder["has_leader"]
     if has_begun:

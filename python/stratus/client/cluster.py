@@ -50,6 +50,17 @@ def connect(
             Waiting for a commit and reading cells get ten times as long.
         discover: Whether to use the cluster's other nodes too. Turn it off behind a tunnel.
     """
+    return logged_in(transport_to(where, token, ca, timeout_s, discover), where)
+
+
+def transport_to(
+    where: StrPath | Sequence[str],
+    token: str | Path | None,
+    ca: StrPath | None,
+    timeout_s: float,
+    discover: bool = True,
+) -> Transport:
+    """The transport for `connect`'s arguments. It has sent nothing yet."""
     if isinstance(where, os.PathLike) or (isinstance(where, str) and "://" not in where):
         folder = ClusterFolder(where)
         if not (urls := folder.urls()):
@@ -67,11 +78,11 @@ def connect(
     home = folder.identity() if folder and "founded" in folder.read() else None
     trust = trusting(Path(ca), with_system=home is None) if ca else None
     transport = Transport(urls, Credential.of(token), trust, timeout_s, discover, folder, home)
-    _log_in(transport, where)
-    return Cluster(transport)
+    transport.reseed()
+    return transport
 
 
-def _log_in(transport: Transport, where: object) -> None:
+def logged_in(transport: Transport, where: object) -> "Cluster":
     """Gives up early unless nodes are running. It waits for a leader as long as any call does."""
     try:
         try:
@@ -84,6 +95,7 @@ def _log_in(transport: Transport, where: object) -> None:
         advice = " Are its nodes running? `stratus up` starts a local cluster's."
         message = f"Cannot connect to {where}: {error.__cause__}.{'' if error.code else advice}"
         raise refusals.unavailable(error.code, message) from None
+    return Cluster(transport)
 
 
 class Cluster:

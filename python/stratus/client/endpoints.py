@@ -47,6 +47,11 @@ class Endpoints:
         self.seeds = list(dict.fromkeys([*self.seeds, *seeds]))
         self._know({*self.urls, *seeds})
 
+    def suggest(self, urls: Collection[str]) -> None:
+        """Takes nodes that were members once. They are tried last, until the next `learn`."""
+        self.unwell = self.unwell | ({*urls} - {*self.urls})
+        self._know({*self.urls, *urls})
+
     def choose(
         self,
         tried: Collection[str],
