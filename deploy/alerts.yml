@@ -153,6 +153,20 @@ groups:
           summary: "The cycling service has rejected files, or set some aside."
           action: "The watched folder's rejected/ has each file and its reason."
 
+      - alert: StratusFilesWaiting
+        expr: increase(stratus_cycle_failed_uploads_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Files stay in the watched folder, since the cycling service cannot take them."
+          action: "The service's log says what each is waiting for."
+
+      - alert: StratusServiceWaiting
+        expr: increase(stratus_cycle_interruptions_total[15m]) > 5
+        labels: { severity: critical }
+        annotations:
+          summary: "The cycling service keeps having to wait, as for a disk or a wrong clock."
+          action: "The service's log says what it is waiting for."
+
       - alert: StratusExportsFailing
         expr: increase(stratus_cycle_failed_exports_total[15m]) > 0
         labels: { severity: critical }

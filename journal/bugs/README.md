@@ -428,6 +428,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [7703](7703-a-backup-revived-revoked-tokens.md) A backup, a rescue or a restore brought back revoked tokens
 - [7901](7901-a-revocation-that-the-archive-never-got.md) A cluster that has lost its archive confirms a revocation, and a restore undoes it
 - [7904](7904-a-token-that-an-earlier-release-revoked.md) A token that 7741e765 revoked comes back with a backup
+- [11410](11410-a-revoked-token-got-the-services-metrics.md) A revoked token got the service's metrics
 
 ## Forks and failed models
 
@@ -939,6 +940,15 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [6722](6722-results-that-the-release-deleted-change-analyses.md) After an upgrade, a return to a backup replaces published analyses, where the service should exit and change nothing
 - [6728](6728-good-files-are-set-aside-on-a-spoilt-state.md) The service sets one good file after another aside, and goes on publishing a spoilt state
 - [7603](7603-nfs-hides-a-files-growth.md) On NFS, the service could take the first part of a file for the whole
+- [11401](11401-the-service-deleted-published-analyses.md) The service deleted published analyses
+- [11402](11402-good-files-were-rejected-by-the-class-of-an-error.md) Good files were rejected by the class of an error
+- [11403](11403-a-compressed-file-counted-in-part.md) A compressed file counted in part if its writer paused
+- [11404](11404-a-file-that-was-renamed-on-the-way-counted-twice.md) A file that was renamed on the way counted twice
+- [11405](11405-a-wrong-clock-stopped-cycles-and-rejected-files.md) A wrong clock stopped cycles, and had every file rejected
+- [11406](11406-a-file-of-many-periods-ago-joined-the-next-analysis.md) A file of many periods ago joined the next analysis
+- [11407](11407-member-files-had-the-wrong-time.md) After a failed forecast, member files had the wrong time
+- [11408](11408-the-service-had-no-step-for-go-on.md) The service had no step for `go-on`
+- [11409](11409-the-cluster-was-sought-at-its-first-urls-alone.md) The cluster was sought at its first URLs alone
 
 ## Tools for operators
 

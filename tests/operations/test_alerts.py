@@ -143,6 +143,8 @@ def test_a_healthy_service_fires_nothing_until_each_of_its_faults(cluster, prome
         assert prometheus.ever_fired() <= {"StratusCycleLate"}
         service.deliver("bad.parquet", bad_file(1))
         prometheus.await_alert("StratusFilesRejected")
+        service.deliver("open-ended.csv", b"z,y,x,t\n0,0,0,1\n")
+        prometheus.await_alert("StratusFilesWaiting")
         prometheus.await_alert("StratusNoObservations")
         (tmp_path / "broken").touch()
         prometheus.await_alert("StratusCommandFailing")
@@ -153,6 +155,8 @@ def test_a_healthy_service_fires_nothing_until_each_of_its_faults(cluster, prome
         time.sleep(12)
         service.process.send_signal(signal.SIGCONT)
         prometheus.await_alert("StratusDeadlineMissed")
+        service.inbox.rename(tmp_path / "away")
+        prometheus.await_alert("StratusServiceWaiting")
 
 
 def test_lost_nodes(cluster, prometheus):

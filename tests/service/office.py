@@ -101,7 +101,10 @@ class Office:
         return path
 
     def run(self, hour, fault=None, **settings):
-        """Starts the service at `hour`. Returns its last metrics, or `None` if it is killed."""
+        """Starts the service at `hour`. Returns its last metrics, or `None` if it is killed.
+
+        A `fault` that is no `Fault` has a method `install`, which the service's process calls.
+        """
         with self._running(hour, fault, settings) as process:
             process.join()
         result, image = pickle.loads((self.root / "outcome").read_bytes())
@@ -111,9 +114,9 @@ class Office:
             raise result
         return result
 
-    def run_until(self, hour, condition):
+    def run_until(self, hour, condition, fault=None):
         """Starts the service at `hour`, and kills it once the condition holds."""
-        with self._running(hour, None, {"until": math.inf}) as process:
+        with self._running(hour, fault, {"until": math.inf}) as process:
             eventually(lambda: condition() or not process.is_alive())
             assert process.is_alive(), (self.root / "log").read_text()
 
@@ -156,6 +159,9 @@ class Office:
         listed = (json.loads(it["stratus_inputs"]) for _, it in self.analyses())
         return [[it["id"] for it in acks if not it["is_set_aside"]] for acks in listed]
 
+    def log(self):
+        return (self.root / "log").read_text()
+
     def reason(self, name):
         return (self.inbox / "rejected" / f"{name}.reason").read_text()
 
@@ -182,12 +188,15 @@ def _live(where, token, more_state, memory_factor, settings, now_s, fault, outco
     logging.basicConfig(filename=outcome.with_name("log"), level=logging.INFO)
     lock, calls, tree = threading.RLock(), itertools.count(), None
     offset_s = now_s - (clock := time.time)()
+    # The service compares `datetime.now` with the nodes' clocks, so it trusts this one.
     time.time = lambda: clock() + offset_s
     batches.MAX_ROWS, batches.rows_for_any_node = MAX_ROWS, lambda _: MAX_ROWS
     site.Readers = lambda: SimpleNamespace(
         read=reading.Order.table, close=int, wait_until_ready=int
     )
     stratus.service.cycles.RETRY_S, trials.MEMORY_FACTOR = 0.01, memory_factor
+    if fault and not isinstance(fault, Fault):
+        fault = fault.install(outcome.parent)
     if fault and fault.kind == "cut":
         tree = folders.FlushedTree(outcome.with_name("disk"))
         for path in settings.folder.glob("*.parquet"):

@@ -69,7 +69,8 @@ def test_every_analysis_is_right_and_every_good_file_counts_once(tmp_path, reque
         (tmp_path / "token").write_text(old.create_token("lab"))
         (current := tmp_path / "cluster").symlink_to(old.dir)
         options = "--cluster", current, "--token-file", tmp_path / "token", "--every", "1s"
-        service = Service(old, tmp_path, "forecast", *options, "--name-time", "%Y%m%d_%H%M%S")
+        dating = "--name-time", "%Y%m%d_%H%M%S", "--max-age", "1d"
+        service = Service(old, tmp_path, "forecast", *options, *dating)
         feed = Feed(stack.enter_context(service), seed)
         feed.run(old, cycles // 2)
 

@@ -120,7 +120,8 @@ def test_a_file_that_is_set_aside_is_named_with_its_reason(cluster, name, tmp_pa
     assert "not finite" in (service.inbox / "rejected/radar-17.parquet.2.reason").read_text()
 
 
-def test_no_file_stops_the_service(cluster, name, tmp_path):
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_no_file_stops_the_service(cluster, name, tmp_path, is_renamed):
     sound = parquet(CASE.batch(0) | {"spare": np.zeros(400)})
     text = pd.DataFrame(CASE.batch(0)).to_csv().encode()
     files = {
@@ -128,18 +129,21 @@ def test_no_file_stops_the_service(cluster, name, tmp_path):
         "n" * 255: sound[:-9],
         "damaged.parquet": sound.replace(b"spare", b"sp\xadre"),
         "page.parquet": sound[:4] + bytes(40) + sound[44:],
-        "maybe-whole.csv": text,
-        "maybe-whole.txt": text,
-        "half.csv.gz": gzip.compress(text)[:-200],
+        "line\nbreak.parquet": sound,
         "empty": b"",
     }
-    service = Service(cluster, tmp_path, name, "--every", "3650d")
-    good = {"s" * 255: sound, "whole.csv.gz": gzip.compress(text)}
-    for file, contents in (files | good).items():
+    service = Service(cluster, tmp_path, name, "--every", "3650d", *["--renamed"] * is_renamed)
+    good, half = {"s" * 255: sound}, {"half.csv.gz": gzip.compress(text)[:-200]}
+    texts = {"whole.csv": text, "whole.txt": text, "whole.csv.gz": gzip.compress(text)}
+    waiting = {} if is_renamed else texts | half
+    if is_renamed:
+        files, good = files | half, good | texts
+    for file, contents in (files | good | waiting).items():
         (service.inbox / file).write_bytes(contents)
     with service:
         for file in files | good:
             service.await_file(file)
+        eventually(lambda: all(f"{it!a} stays" in service.log.read_text() for it in waiting))
         assert service.process.poll() is None
     assert len(list(service.inbox.glob("rejected/*.reason"))) == len(files)
     assert {it.id: it.rows for it in cluster.open(name).batches()} == dict.fromkeys(good, 400)
@@ -295,7 +299,7 @@ def test_a_divided_volume_with_missing_gates_is_known_when_it_comes_again(cluste
     assert not [*service.inbox.glob("rejected/*")]
 
 
-def test_a_folded_volume_in_uf_is_unfolded_and_taken_only_if_files_are_renamed(
+def test_a_folded_volume_in_uf_is_unfolded_and_waits_until_files_are_renamed(
     cluster, name, tmp_path
 ):
     fields = [("DZ", 0, 0, 500, DBZ), ("VR", 0, 0, 500, 100 * folded(along(25), 16))]
@@ -305,12 +309,13 @@ def test_a_folded_volume_in_uf_is_unfolded_and_taken_only_if_files_are_renamed(
     service = Service(cluster, tmp_path, name, *options)
     (tmp_path / "job.py").write_text(job.replace("batches.MAX_ROWS", "# "))
     service.deliver("first", volume)
+    service.deliver("second", gzip.compress(volume))
     with service:
-        eventually(lambda: (service.inbox / "rejected/first").exists())
+        for file in "first", "second":
+            eventually(lambda file=file: f"{file!a} stays" in service.log.read_text())
     assert not [*cluster.open(name).batches()]
-    service.deliver("second", volume)
     service.run(
         "--renamed", "--until", (cluster.open(name).committed // ITERATIONS + 2) * ITERATIONS
     )
-    assert sum(ack.rows for ack in cluster.open(name).batches()) > 10_000
+    assert [ack.rows > 10_000 for ack in cluster.open(name).batches()] == [True, True]
     assert not cluster.open(name).read().n.any()

@@ -15,14 +15,11 @@ from stratus.cli.csv_options import csv_options
 from stratus.cli.duration import Duration
 from stratus.cli.radar_options import radar_options
 from stratus.cli.run import Job
-from stratus.client.cluster import Cluster, connect
+from stratus.client.cluster import Cluster
 from stratus.errors import ConflictError, InvalidError, NotFoundError
 
 if TYPE_CHECKING:
     from stratus.client.simulation import Simulation
-
-#: How long the cluster has to vouch for the token of a request for metrics.
-TOKEN_TIMEOUT_S = 2.0
 
 _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path)
 
@@ -54,7 +51,7 @@ _folder = click.Path(exists=True, file_okay=False, writable=True, path_type=Path
 @click.option(
     "--max-age",
     type=Duration(),
-    help="Reject a file this much older than its cycle.  [default: a day older than the last]",
+    help="Reject a file this much older than its cycle.  [default: 5 periods, or 10min if more]",
 )
 @click.option(
     "--backlog",
@@ -104,6 +101,8 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
     """
     from stratus.mesh import mesh_of
     from stratus.service import Settings, serve
+    from stratus.service.finding import Finder
+    from stratus.service.metrics_server import Viewers, serve_metrics
 
     job = Job.load(model_file)
     if not (iterations := given["iterations"] or job.model.lifetime):
@@ -137,12 +136,14 @@ def cycle(model_file: str, folder: Path, every: float, **given: Any) -> None:
     )
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logging.getLogger("stratus.service").setLevel(logging.INFO)
+    begin = partial(login.transport, given["where"], given["token_file"], given["ca"])
+    finder = Finder(begin, given["where"], settings.records)
     if given["metrics"]:
-        _serve_metrics(settings.name, given)
-    log_in = partial(login.log_in, given["where"], given["token_file"], given["ca"])
+        viewers = Viewers(finder.connect_as, settings.name)
+        serve_metrics(given["metrics"], given["metrics_tls"], viewers)
     if given["stored_model"]:
-        return serve(log_in, partial(_open, settings.name), settings)
-    serve(log_in, partial(_define, job, settings.name, given), settings, job.model)
+        return serve(finder.connect, partial(_open, settings.name), settings)
+    serve(finder.connect, partial(_define, job, settings.name, given), settings, job.model)
 
 
 def _open(name: str, cluster: Cluster, is_first_start: bool) -> "Simulation":
@@ -183,10 +184,3 @@ def _members(pattern: str | None) -> tuple[Path, ...] | None:
         return None
     padded = partial(re.sub, r"\d+", lambda number: number[0].zfill(20))
     return tuple(map(Path, sorted(glob.glob(pattern), key=padded)))  # noqa: PTH207  (it may be absolute)
-
-
-def _serve_metrics(name: str, given: dict[str, Any]) -> None:
-    from stratus.service.metrics_server import Viewers, serve_metrics
-
-    log_in = partial(connect, given["where"], ca=given["ca"], timeout_s=TOKEN_TIMEOUT_S)
-    serve_metrics(given["metrics"], given["metrics_tls"], Viewers(log_in, name))

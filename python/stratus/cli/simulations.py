@@ -170,12 +170,15 @@ def go_on(cluster: Cluster, name: str, new_name: str) -> None:
     new, status = old.go_on(new_name), old.status()
     first, last = status["doubt"]["first"], status["committed"]
     click.echo(f"{new_name} goes on from iteration {first - 1}, with the same batches.")
-    new.wait(last)
+    if (until := new.status()["until"]) < last:
+        click.echo(f"It stops at {until}. The cycling service makes the later forecasts again.")
+    new.wait(last := min(last, until))
     commits = zip(old._commits(first, last + 1), new._commits(first, last + 1), strict=True)
     if wrong := [it["iteration"] for it, again in commits if it["digest"] != again["digest"]]:
         click.echo(f"{len(wrong)} commits of {name} were wrong. The first was {wrong[0]}.")
     else:
-        click.echo(f"All the commits of {name} were right.")
+        checked = f" up to {last}" if last < status["committed"] else ""
+        click.echo(f"All the commits of {name}{checked} were right.")
 
 
 @click.command()

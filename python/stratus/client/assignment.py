@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import json
 import random
+import re
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -22,6 +23,9 @@ MAX_ATTEMPTS = 6
 #: The longest wait after such an attempt, in times its own length.
 BACKOFF_ATTEMPTS = 4
 DISCARD_TIMEOUT_S = 2.0
+
+#: The ids that the cycling service gives to first guesses. Each is made from the commit before it.
+FORECAST_ID = re.compile(r"forecast/\d+(\.\d+)?")
 
 _NAMING = ProcessLock()
 

@@ -5,6 +5,9 @@ from dataclasses import replace
 from stratus import errors
 from stratus.client.connections import Answer
 
+#: The `code` of a refusal that came from something else, such as a proxy.
+NOT_A_NODE = "not_a_node"
+
 _ERRORS: dict[int, type[errors.Error]] = {
     400: errors.InvalidError,
     401: errors.AccessError,
@@ -22,7 +25,7 @@ def error_of(answer: Answer) -> errors.Error:
     """The exception for an answer that is no success."""
     complaint = answer.complaint
     error = _ERRORS.get(answer.status, errors.Error)(complaint["message"])
-    error.code = complaint.get("code")
+    error.code = complaint.get("code", None if "kind" in complaint else NOT_A_NODE)
     if isinstance(error, errors.InvalidError):
         error.reasons = complaint.get("reasons", ())
     return error

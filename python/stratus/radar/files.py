@@ -105,6 +105,12 @@ def _require_whole(path: Path, volume: Volume, stated: Stated) -> None:
         )
 
 
+def is_open_ended(path: Path) -> bool:
+    """Whether a file, once it is unpacked, has a format that does not mark its end."""
+    with (_unpacker(path) or open)(path, "rb") as file:
+        return bool(re.match(uf.SIGNATURE, file.read(_HEAD_BYTES), re.S))
+
+
 def _unpacker(path: Path) -> Any:
     with path.open("rb") as file:
         return _UNPACKERS.get(file.read(3))

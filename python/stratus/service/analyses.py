@@ -1,17 +1,15 @@
 """The folder of published analyses. A date keeps its iteration, and no version is ever deleted."""
 
 import calendar
-import hashlib
-import json
 import time
 from dataclasses import asdict
 from pathlib import Path
-from typing import Any
 
 from stratus import durable
 from stratus.client.simulation import Simulation
-from stratus.errors import ConflictError
+from stratus.errors import ConflictError, ExpiredError
 from stratus.model import vectors
+from stratus.service import versions
 from stratus.service.journal import Cycle
 from stratus.time_axis import TimeAxis
 
@@ -31,14 +29,15 @@ class Analyses:
 
     def add(self, simulation: Simulation, cycle: Cycle, digest: str, inputs: str) -> Path:
         """Publishes a cycle's analysis, unless it is there. Another version is superseded."""
-        held = _attributes(path := self._folder / (dated := self._dated(cycle)))
+        held = versions.attributes(path := self._folder / (dated := self._dated(cycle)))
         if (iteration := held.get("stratus_iteration", cycle.until)) != cycle.until:
             raise ConflictError(f"{path} holds iteration {iteration}, and not {cycle.until}.")
-        if (held.get("stratus_digest"), held.get("stratus_inputs")) != (digest, inputs):
-            if "stratus_digest" in held:
-                self._keep_superseded(path, held)
+        if not versions.holds(path, digest, inputs):
+            versions.keep_copy(path, self._folder)
             dated_handle = labelled(simulation, cycle, inputs)
             dated_handle.export(path, cycle.until, overwrite=True, progress=False)
+            if not versions.holds(path, digest, inputs):
+                raise ExpiredError(f"{path} has the expired commit's cells, with other inputs.")
         # The last service may have been killed just after it had renamed the store.
         durable.flush(path.parent)
         durable.symlink(self.link(cycle), dated)
@@ -46,12 +45,11 @@ class Analyses:
             durable.symlink(self._folder / "latest", dated)
         return path
 
-    def withdraw(self, cycle: Cycle) -> None:
-        """Removes the version that `add` has superseded, and has then failed to replace."""
-        if (path := self._folder / self._dated(cycle)).exists():
-            durable.remove(self.link(cycle))
-            durable.move(path, hidden := path.with_name(f".{path.name}.{time.time_ns()}"))
-            durable.remove(hidden)
+    def supersede(self, cycle: Cycle, digest: str, inputs: str) -> None:
+        """Moves any other version of an analysis to superseded/, where none can replace it."""
+        if not versions.holds(path := self._folder / self._dated(cycle), digest, inputs):
+            links = self.link(cycle), self._folder / "latest"
+            versions.move_away(path, self._folder, links)
 
     def _dated(self, cycle: Cycle) -> Path:
         return Path(cycle.date("%Y-%m-%d"), f"{self._name}-{cycle.date(_ENDING)}")
@@ -67,17 +65,6 @@ class Analyses:
         except (OSError, ValueError):
             return "", 0
 
-    def _keep_superseded(self, path: Path, held: dict[str, Any]) -> None:
-        folder = durable.make_folder(self._folder / "superseded")
-        stem = f"{path.stem}-{held['stratus_digest']}"
-        # Two versions may have the same cells and other inputs.
-        mark = hashlib.sha256(json.dumps(held).encode()).hexdigest()[:8]
-        for target in folder / f"{stem}.zarr", folder / f"{stem}-{mark}.zarr":
-            if not target.exists():
-                return durable.copy(path, target)
-            if _attributes(target) == held:
-                return durable.flush(folder)
-
 
 def labelled(simulation: Simulation, cycle: Cycle, inputs: str) -> Simulation:
     """A handle in whose Datasets the cycle's last commit has its date and its inputs."""
@@ -88,11 +75,3 @@ def labelled(simulation: Simulation, cycle: Cycle, inputs: str) -> Simulation:
     if "time" not in vectors.declared_types(description["model"]["state"]):
         metadata["time"] = asdict(TimeAxis(start_ns=cycle.date_s * 10**9 - cycle.until, step_ns=1))
     return simulation._altered(metadata=metadata)
-
-
-def _attributes(store: Path) -> dict[str, Any]:
-    """Those of an export, or none if there is no readable one."""
-    try:
-        return json.loads((store / "zarr.json").read_text())["attributes"]
-    except (FileNotFoundError, ValueError, KeyError):
-        return {}

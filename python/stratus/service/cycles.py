@@ -11,7 +11,7 @@ from stratus import errors
 from stratus.client.cluster import Cluster
 from stratus.client.simulation import Simulation
 from stratus.model import Model
-from stratus.service import recognition
+from stratus.service import metrics, recognition
 from stratus.service.failures import Inquiry
 from stratus.service.faults import NotNowError
 from stratus.service.session import Session
@@ -68,6 +68,7 @@ def _keep_trying(
             with connect() as cluster:
                 # Only cycles free room, so a request must not wait for it.
                 cluster._transport.waits_for_room = False
+                site.clock.now_s(cluster._transport)
                 simulation = _open(cluster, define, site, accepts_older)
                 # The operator has vouched for this simulation, and for none that replaces it.
                 accepts_older = False
@@ -81,13 +82,17 @@ def _keep_trying(
                     if not _mend(simulation, site, trials, retried):
                         raise
         except PASSING as error:
-            log.warning("trying again: %s", error)
-            time.sleep(RETRY_S)
+            _wait(error)
         except sqlite3.OperationalError as error:
             if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
                 raise
-            log.warning("trying again: the disk of %s is full", site.settings.records)
-            time.sleep(RETRY_S)
+            _wait(f"the disk of {site.settings.records} is full")
+
+
+def _wait(reason: object) -> None:
+    log.warning("trying again: %s", reason)
+    metrics.interruptions.inc()
+    time.sleep(RETRY_S)
 
 
 def _mend(simulation: Simulation, site: Site, trials: Trials, retried: set[int]) -> bool:
@@ -134,15 +139,20 @@ def _open(cluster: Cluster, define: Define, site: Site, accepts_older: bool) -> 
         simulation = define(cluster, True)
         journal.begin(simulation.name, simulation.identity)
         return simulation._fenced()
-    if known[0] != settings.name:
-        raise errors.ConflictError(
-            f"{settings.folder} has fed {known[0]}, so give `--name {known[0]}`. "
-            f"Or to begin again with {settings.name}, remove {settings.records}."
-        )
-    if known[1] != (found := cluster.open(settings.name)).identity:
-        raise recognition.refusal(settings)
+    try:
+        found = cluster.open(settings.name)
+    except errors.NotFoundError:
+        if known[0] == settings.name:
+            raise
+        raise recognition.refusal(settings, known[0]) from None
     if found.status()["status"] == "restoring":
         raise NotNowError(f"{settings.name} is being restored")
-    simulation = define(cluster, False)._fenced()
+    if (is_new := found.identity != known[1]) and not recognition.is_fork(found, journal):
+        raise recognition.refusal(settings, known[0])
+    if (simulation := define(cluster, False)._fenced()).identity != found.identity:
+        raise NotNowError(f"{settings.name} has just been replaced")
+    if is_new:
+        log.warning("the fork %s takes the place of %s", settings.name, known[0])
+        recognition.follow_fork(simulation, journal)
     recognition.check_history(simulation, journal, settings, accepts_older)
     return simulation

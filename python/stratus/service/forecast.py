@@ -1,7 +1,6 @@
 """Runs an outside forecast from one analysis to the date of the next, and assigns its result."""
 
 import logging
-import re
 import secrets
 import shutil
 import sqlite3
@@ -16,7 +15,7 @@ from stratus.client.initial import Initial
 from stratus.client.simulation import Simulation
 from stratus.client.transport import segment
 from stratus.member_files import MemberFiles
-from stratus.service import commands, metrics
+from stratus.service import commands, member_times, metrics
 from stratus.service.copies import safe_commit
 from stratus.service.faults import NotNowError, is_the_machines
 from stratus.service.guard import Guard
@@ -25,7 +24,7 @@ from stratus.service.settings import Settings
 
 #: How the ids of the assignments begin. No file has such a name.
 ID_PREFIX = "forecast/"
-ID = re.compile(ID_PREFIX + r"\d+(\.\d+)?")
+ID = assignment.FORECAST_ID
 #: The most results that are kept beyond those that the archive lacks: a week of 30 s cycles.
 MAX_KEPT = 20_160
 #: How often the command is tried for a cycle that is repeated, before its analysis may change.
@@ -64,9 +63,7 @@ class Forecasts:
         """Has `cycle` start from a forecast. If that fails, it starts from the last analysis."""
         if not self._settings.forecast or not self._journal.last_through(cycle.first - 1):
             return
-        # An assignment cannot be withdrawn. If a cycle gets another date, a second overrides it.
-        count = len(self._assigned(cycle.first))
-        id = f"{ID_PREFIX}{cycle.first}" + (f".{count + 1}" if count else "")
+        id = self._next_id(cycle.first)
         room_until = self._settings.room_until(cycle.until, self._simulation.retention)
         try:
             self._clear(cycle.first)
@@ -118,6 +115,24 @@ class Forecasts:
                 if not left:
                     self._give_up(id, cycle, error)
 
+    def renew(self, first: int) -> None:
+        """Overrides a first guess that a fork has, if its parent's other analysis has made it."""
+        self._simulation.run(first - 1, progress=False)
+        if self._stale(first) and self._simulation.committed < first:
+            self.send_again(self._next_id(first), first)
+            if id := self._stale(first):
+                raise NotNowError(f"{id} was made from another analysis, and must be made again.")
+
+    def check_start(self, cycle: Cycle) -> None:
+        """Raises if a cycle has been run from such a first guess."""
+        if id := self._stale(cycle.first):
+            name, commit = self._settings.name, cycle.first - 1
+            raise errors.ConflictError(
+                f"{name} has been run with {id}, which was made from another analysis than its "
+                f"own. Give `stratus fork {name} NEW_NAME --iteration {commit} --later-batches`, "
+                "and do not run that fork. Then start the service with `--name NEW_NAME`."
+            )
+
     def source(self, id: str) -> Any:
         """The file or the files of a result. Raises `InvalidError` if there is none."""
         is_kept = ID.fullmatch(id) and self._result(id).exists()
@@ -128,6 +143,20 @@ class Forecasts:
 
     def _member_files(self, paths: Iterable[Path]) -> MemberFiles:
         return MemberFiles(paths, grid=self._settings.mesh)
+
+    def _next_id(self, first: int) -> str:
+        """An assignment cannot be withdrawn, so a second overrides it."""
+        count = len(self._assigned(first))
+        return f"{ID_PREFIX}{first}" + (f".{count + 1}" if count else "")
+
+    def _stale(self, first: int) -> str | None:
+        """The id of the result that an iteration reads, if it is not of the commit before that."""
+        for forecast in self._assigned(first)[-1:]:
+            digests = [it["digest"] for it in self._simulation._commits(first - 1, first)]
+            if forecast.start_digest and digests not in ([], [forecast.start_digest]):
+                ack = self._simulation.batch(forecast.id)
+                return ack.id if ack and not ack.is_set_aside else None
+        return None
 
     def _wanted(self, id: str, cycle: Cycle) -> Forecast:
         """The record of a result made for the cycle's date from the simulation's own analysis."""
@@ -208,9 +237,11 @@ class Forecasts:
             given, made = work / "input", work / "output"
             for folder in given, made:
                 folder.mkdir(parents=True)
-            self._write_analysis(given, cycle.first)
+            self._write_analysis(given, last, cycle.first)
             variables = {"start": last.date(), "seconds": cycle.date_s - last.date_s}
             commands.run(command, self._settings, cycle, input=given, output=made, **variables)
+            for path in _files_in(made) if self._settings.members is not None else ():
+                member_times.check(path, cycle, last)
             # A link may lead to a file that the next run writes over, so the result is a copy.
             (visible := work / "visible").mkdir()
             for path in _files_in(made):
@@ -219,14 +250,17 @@ class Forecasts:
         finally:
             shutil.rmtree(work, ignore_errors=True)
 
-    def _write_analysis(self, folder: Path, first: int) -> None:
+    def _write_analysis(self, folder: Path, last: Cycle, first: int) -> None:
         if self._settings.members is None:
             self._simulation.export(folder / "analysis.zarr", first - 1, progress=False)
             return
         template = self._template(first)
         files = self._member_files(_files_in(template) if template else self._settings.members)
-        targets = (folder / f"member-{n + 1:04d}.nc" for n in range(len(files.paths)))
+        targets = [folder / f"member-{n + 1:04d}.nc" for n in range(len(files.paths))]
         files.write(self._simulation.read(first - 1), to=targets)
+        # After a failed forecast, the template is of an earlier date.
+        for path in targets:
+            member_times.stamp(path, last)
 
     def _template(self, first: int) -> Path | None:
         """The last result that took part before iteration `first`."""

@@ -44,8 +44,8 @@ class Arrival:
     version: Version
     #: When it was first seen, by the monotonic clock. A file server's clock is not trusted.
     seen_s: float
-    #: When it was written, counted from 1970, but no later than it was first seen.
-    written_s: float
+    #: When it came into the folder or was last changed, counted from 1970 by its file system.
+    arrived_s: float
     #: When the folder was last seen without it, by the monotonic clock.
     absent_s: float
     #: By the monotonic clock, it is not tried again before this.
@@ -59,11 +59,6 @@ class Arrival:
         return self.retry_s > 0 or self.timeouts >= MAX_TIMEOUTS
 
     @property
-    def is_link(self) -> bool:
-        """Whether its contents have another name too."""
-        return self.path.is_symlink() or self.path.stat().st_nlink > 1
-
-    @property
     def origin(self) -> str:
         """The same for all the names of one file."""
         return ":".join(map(str, self.version))
@@ -71,6 +66,10 @@ class Arrival:
     @property
     def unchanged_s(self) -> float:
         return time.monotonic() - self.seen_s
+
+    def written_s(self, now_s: float) -> float:
+        """When it was written, counted from 1970, but no later than it was first seen."""
+        return min(self.version[2] / 1e9, now_s - self.unchanged_s)
 
     def has_changed(self) -> bool:
         return _version(self.path) != self.version
@@ -89,9 +88,12 @@ class Inbox:
         seen, began_s = {}, time.monotonic()
         for path in sorted(self._folder.iterdir()):
             if _is_offered(path) and (version := _version(path)) and not self._is_alias(path):
-                old, written_s = self._seen.get(path), min(version[2] / 1e9, time.time())
-                new = Arrival(path, version, time.monotonic(), written_s, self._scanned_s)
-                seen[path] = old if old and old.version == version else new
+                if (old := self._seen.get(path)) and old.version == version:
+                    seen[path] = old
+                    continue
+                with contextlib.suppress(FileNotFoundError):
+                    moments = time.monotonic(), path.lstat().st_ctime, self._scanned_s
+                    seen[path] = Arrival(path, version, *moments)
         self._seen, self._scanned_s = seen, began_s
         metrics.waiting_files.set(len(seen))
         return list(seen.values())

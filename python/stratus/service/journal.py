@@ -12,68 +12,8 @@ from typing import Any
 
 from stratus.client.history import Ack
 from stratus.errors import ConflictError
+from stratus.service.journal_formats import MIGRATIONS
 
-_FIRST_TABLES = """
-create table if not exists simulation (name text not null, id integer not null);
-create table if not exists cycles (
-    first integer not null,
-    until integer primary key,
-    date_s integer not null,
-    is_closed integer not null,
-    -- The digest and inputs of the analysis that others were last told of.
-    digest text,
-    inputs text,
-    -- Whether the commit has yet to be compared with that analysis, and published if it differs.
-    is_due integer not null default 1
-);
-create index if not exists due_cycles on cycles (until) where is_due;
-create table if not exists batches (id text primary key, first integer, sequence integer);
-create index if not exists batches_by_first on batches (first);
-create index if not exists batches_by_sequence on batches (sequence);
-"""
-_TO_FORMAT_1 = """
-alter table simulation rename to old_simulation;
--- The journal has every batch whose sequence is below `recorded`.
-create table simulation (name text not null, identity text not null, recorded integer not null);
-insert into simulation select name, id || '-0000000000000000', 0 from old_simulation;
-drop table old_simulation;
-create table set_aside (id text primary key, iteration integer not null);
-create table files (
-    name text primary key, copy text, hash text, origin text, date_s real, first integer,
-    rewind_count integer, invalid text, csv text
-);
-create index files_by_origin on files (origin);
-create index files_by_first on files (first);
-create index copied_files on files (copy) where copy is not null;
-create table forecasts (id text primary key, first integer, date_s integer, start_digest text);
-create index forecasts_by_first on forecasts (first);
-insert into forecasts select 'forecast/' || cycles.first, cycles.first, cycles.date_s, last.digest
-    from cycles left join cycles as last on last.until = cycles.first - 1
-    where not cycles.is_closed or 'forecast/' || cycles.first in (select id from batches);
-"""
-_TO_FORMAT_3 = """
-alter table forecasts add column hash text;
-alter table forecasts add column is_evicted integer not null default 0;
-alter table forecasts add column suspected_at integer;
-alter table simulation add column rewind_count integer not null default 0;
-alter table files add column has_moved integer not null default 0;
-"""
-_TO_FORMAT_4 = """
-alter table simulation add column is_just_upgraded integer not null default 0;
--- While `keep-analyses` exists, the analyses up to this commit are not replaced by others.
-alter table simulation add column guarded_through integer not null default 0;
--- The journal has all that was set aside before this commit.
-alter table simulation add column set_aside_through integer not null default 0;
-alter table files add column radar text not null default 'null';
-update simulation set is_just_upgraded = 1;
-"""
-#: The script that brings a journal from each format to the next. `user_version` has its format.
-_MIGRATIONS = [
-    _FIRST_TABLES + _TO_FORMAT_1,
-    "alter table simulation add column origin text;",
-    _TO_FORMAT_3,
-    _TO_FORMAT_4,
-]
 #: Above every iteration.
 _NEVER = 1 << 62
 
@@ -143,9 +83,9 @@ class Journal:
         modes = "pragma locking_mode=exclusive; pragma journal_mode=wal; pragma synchronous=full;"
         self._database.executescript(modes)
         ((found,),) = self._run("pragma user_version")
-        if found > len(_MIGRATIONS):
+        if found > len(MIGRATIONS):
             raise ConflictError(f"A later release of Stratus wrote {path}. Use that one.")
-        for number, script in enumerate(_MIGRATIONS[found:], found + 1):
+        for number, script in enumerate(MIGRATIONS[found:], found + 1):
             self._database.executescript(f"begin; {script} pragma user_version={number}; commit;")
 
     def close(self) -> None:
@@ -160,6 +100,35 @@ class Journal:
         self._run(
             "insert into simulation (name, identity, recorded) values (?, ?, 0)", name, identity
         )
+
+    def former(self) -> list[tuple[str, str]]:
+        """The name and identity of each simulation that a fork has replaced, newest first."""
+        return self._run("select name, identity from former order by rowid desc")
+
+    def follow(self, name: str, identity: str, origin: str, commit: int, sequence: int) -> None:
+        """Describes a fork from now on. It has what came before this commit and this sequence.
+
+        To the journal, that is a restore to a chosen commit. A fork counts its own from 0.
+        """
+        statements = [
+            "insert into former select name, identity from simulation",
+            "update simulation set name = :name, identity = :identity, origin = :origin, "
+            "rewind_count = 0, recorded = min(recorded, :sequence), "
+            "set_aside_through = min(set_aside_through, :commit)",
+            "update cycles set is_due = 1 where until > :commit",
+            "update files set rewind_count = -1",
+            "update forecasts set suspected_at = -1 where suspected_at is not null",
+        ]
+        values = {
+            "name": name,
+            "identity": identity,
+            "origin": origin,
+            "commit": commit,
+            "sequence": sequence,
+        }
+        with self._lock, self._database:
+            for statement in statements:
+                self._database.execute(statement, values)
 
     def origin(self) -> str | None:
         """The simulation's first digest and its seed, once those are known."""
@@ -265,6 +234,11 @@ class Journal:
     def has_batch(self, id: str) -> bool:
         return bool(self._run("select 1 from batches where id = ?", id))
 
+    def last_batch_through(self, commit: int) -> tuple[str, int, int] | None:
+        """The id, first iteration and sequence of the last batch that began by this commit."""
+        query = "select * from batches where first <= ? order by first desc, sequence desc limit 1"
+        return next(iter(self._run(query, commit)), None)
+
     def forget_batches(self, ids: list[str]) -> None:
         for table in "set_aside", "batches":
             self._run_each(f"delete from {table} where id = ?", [(id,) for id in ids])
@@ -328,10 +302,9 @@ class Journal:
     def release_copy(self, key: str | None) -> None:
         self._run("update files set copy = null where copy = ?", key)
 
-    def name_of(self, origin: str, hash: str, other_than: str) -> str | None:
-        """The name under which the very same file has counted."""
-        files = self._files("origin = ? and hash = ? and name != ?", origin, hash, other_than)
-        return next((it.name for it in files if self.has_batch(it.name)), None)
+    def other_names(self, origin: str, hash: str, name: str) -> list[SentFile]:
+        """The records of the very same file, as it was sent under other names."""
+        return self._files("origin = ? and hash = ? and name != ?", origin, hash, name)
 
     def newest_date_s(self, first: int) -> float:
         """The latest date of a file that was sent for this iteration."""

@@ -23,25 +23,23 @@ IDLE_TIMEOUT_S = 10
 
 
 class Viewers:
-    """Asks the cluster about each token. While it cannot answer, its last answer holds."""
+    """Asks the cluster about each token, every time, since it may just have been revoked."""
 
     def __init__(self, connect: Callable[[str], Cluster], name: str) -> None:
         self._connect, self._name = connect, name
-        self._admitted: set[str] = set()
 
     def admits(self, token: str) -> bool:
+        """Raises if the cluster cannot tell."""
         try:
-            is_admitted = bool(token) and self._sees_simulation(token)
+            return bool(token) and self._sees_simulation(token)
         except errors.AccessError:
-            is_admitted = False
-        except errors.Error:
-            return token in self._admitted
-        (self._admitted.add if is_admitted else self._admitted.discard)(token)
-        return is_admitted
+            return False
 
     def _sees_simulation(self, token: str) -> bool:
         with self._connect(token) as cluster:
-            _, page = cluster._transport.send(Request("GET", "/metrics"))
+            # Only a node that has a leader answers the first request.
+            url, _ = cluster._transport.send(Request("GET", "/v1/nodes"))
+            _, page = cluster._transport.send(Request("GET", "/metrics", preferred=(url,)))
         families = {it.name: it.samples for it in text_string_to_metric_families(page.decode())}
         if families.keys() == {"stratus_leader_reachable"}:
             raise errors.UnavailableError("No leader confirms the token.")
@@ -62,7 +60,11 @@ def serve_metrics(address: str, certificate: Path | None, viewers: Viewers) -> N
 
         def do_GET(self) -> None:
             scheme, _, token = self.headers.get("Authorization", "").partition(" ")
-            if scheme.lower() == "bearer" and viewers.admits(token.strip()):
+            try:
+                is_admitted = scheme.lower() == "bearer" and viewers.admits(token.strip())
+            except errors.Error:
+                return self.send_error(503, "The cluster cannot confirm the token")
+            if is_admitted:
                 return super().do_GET()
             self.send_response(401)
             self.send_header("WWW-Authenticate", "Bearer")

@@ -1,24 +1,31 @@
 """Publishes analyses beside the cycles, so that a slow or full disk does not delay a forecast."""
 
+import contextlib
 import hashlib
+import itertools
 import json
 import logging
 import math
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import asdict
+from pathlib import Path
 from typing import Any
 
 from stratus import errors
 from stratus.client.deriving import Derivation
 from stratus.client.simulation import Simulation
-from stratus.service import commands, metrics
+from stratus.service import commands, lineage, metrics
 from stratus.service.analyses import Analyses
 from stratus.service.journal import Cycle, Journal
 from stratus.service.maps import Maps
 from stratus.service.settings import Settings
 
 log = logging.getLogger(__name__)
+
+#: Gives the analyses or the maps of the simulation with a name, if they are published.
+FolderOf = Callable[[str], Analyses | Maps | None]
 
 
 class Publisher:
@@ -29,10 +36,7 @@ class Publisher:
 
     def __init__(self, settings: Settings, journal: Journal) -> None:
         self._settings, self._journal = settings, journal
-        self.analyses = Analyses(settings.export, settings.name) if settings.export else None
-        self._maps = None
-        if settings.products and (folder := settings.products_to):
-            self._maps = Maps(folder, settings.name, settings.products, settings.products_ending)
+        self.analyses = self._analyses(settings.name)
         #: The date of the newest analysis that was there when the service started, or 0.
         self.found_date_s = self.analyses.newest_date_s() if self.analyses else 0
         self._published_s = max(self.found_date_s, journal.published_date_s())
@@ -58,9 +62,11 @@ class Publisher:
 
     def follow(self, simulation: Simulation, status: dict[str, Any]) -> None:
         """Begins a session with a simulation that has this status, and may have gone back."""
-        if self._maps:
-            # This refuses a product that the state cannot give, and compiles the others.
-            Derivation(simulation, None, self._settings.products)
+        if self._maps(simulation.name):
+            # This refuses a product that the state cannot give, and compiles the others. One that
+            # names a commit that is gone fails in each cycle, but stops none.
+            with contextlib.suppress(errors.ExpiredError, errors.NotFoundError):
+                Derivation(simulation, None, self._settings.products)
         with self._changed:
             self._simulation, self._committed = simulation, 0
             self._journal.rewind(status["committed"], status["batch_count"])
@@ -91,6 +97,15 @@ class Publisher:
                 raise self._error
         if self._journal.due_through(self._committed):
             raise errors.Error("Some analyses were not published. Start the service again.")
+
+    def _analyses(self, name: str) -> Analyses | None:
+        return Analyses(folder, name) if (folder := self._settings.export) else None
+
+    def _maps(self, name: str) -> Maps | None:
+        settings = self._settings
+        if not (settings.products and settings.products_to):
+            return None
+        return Maps(settings.products_to, name, settings.products, settings.products_ending)
 
     def _is_due_before(self, commit: int) -> bool:
         return any(it not in self._failed for it in self._journal.due_through(commit - 1))
@@ -131,13 +146,14 @@ class Publisher:
             self._began_s = time.monotonic()
             self._changed.notify_all()
         try:
-            published = self._publish(simulation, cycle)
+            source = self._source(simulation, cycle)
+            published = self._publish(source, cycle) if source else self._journal.published(cycle)
         except commands.CommandError as error:
             log.error("cannot tell of %s, and will try again: %s", cycle.date(), error)
             metrics.failed_commands.inc()
-        except (errors.UnavailableError, errors.AccessError, errors.ExpiredError):
-            raise
         except Exception as error:
+            # This raises if all cycles would fail, since the simulation is away or has gone back.
+            simulation.status()
             log.error(
                 "cannot write the analysis of %s, and will try again: %s", cycle.date(), error
             )
@@ -150,24 +166,27 @@ class Publisher:
         self._failed[cycle] = None
         return False
 
+    def _source(self, simulation: Simulation, cycle: Cycle) -> Simulation | None:
+        """The simulation that has a cycle's commit, which may be from before the present fork."""
+        former = (lineage.by_identity(simulation, it) for _, it in self._journal.former())
+        for source in itertools.chain([simulation], filter(None, former)):
+            if lineage.first_commit(source) <= cycle.until:
+                return source
+        log.error("the analysis of %s is given up, since its simulation is gone", cycle.date())
+        metrics.failed_exports.inc()
+        return None
+
     def _publish(self, simulation: Simulation, cycle: Cycle) -> tuple[str | None, str | None]:
         """Returns the digest and the hash of the inputs that others now know of."""
         wanted, inputs = described(simulation, cycle)
         digest = wanted[0]
         if (earlier := self._journal.published(cycle)) != wanted:
             try:
-                try:
-                    maps = self._maps and self._maps.add(simulation, cycle, inputs)
-                finally:
-                    # Products that fail must not cost the analysis its export.
-                    path = self.analyses and self.analyses.add(simulation, cycle, digest, inputs)
-            except errors.ExpiredError:
-                # This raises if it is the handle that has expired.
-                simulation.status()
-                log.error("the analysis of %s expired before it could be exported", cycle.date())
-                metrics.failed_exports.inc()
-                if self.analyses:
-                    self.analyses.withdraw(cycle)
+                maps = self._write(self._maps, simulation, cycle, digest, inputs)
+            finally:
+                # Products that fail must not cost the analysis its export.
+                path = self._write(self._analyses, simulation, cycle, digest, inputs)
+            if self.analyses and not path:
                 return None, None
             if earlier[0]:
                 log.warning("the analysis of %s has changed since it was published", cycle.date())
@@ -179,13 +198,32 @@ class Publisher:
         metrics.published_date.set(self._published_s)
         return wanted
 
+    def _write(
+        self, folder_of: FolderOf, simulation: Simulation, cycle: Cycle, *version: str
+    ) -> Path | None:
+        """Returns `None` if nothing is to be written, or a commit that it needs has expired."""
+        if not (folder := folder_of(simulation.name)):
+            return None
+        try:
+            path = folder.add(simulation, cycle, *version)
+        except errors.ExpiredError as error:
+            # This raises if it is the handle that has expired.
+            oldest = simulation.status()["oldest"]
+            # Products may name other commits too.
+            if isinstance(folder, Analyses) and oldest <= cycle.until:
+                raise
+            what = "products" if isinstance(folder, Maps) else "export"
+            log.error("the analysis of %s goes without its %s: %s", cycle.date(), what, error)
+            metrics.failed_exports.inc()
+            path = None
+        names = {simulation.name, *(name for name, _ in self._journal.former())}
+        for other in filter(None, map(folder_of, names)):
+            other.supersede(cycle, *version)
+        return path
+
 
 def described(simulation: Simulation, cycle: Cycle) -> tuple[tuple[str, str], str]:
     """The digest of a cycle's analysis with the hash of its inputs, and those inputs as JSON."""
-    history = simulation.history(cycle.first - 1, cycle.until + 1)
-    lifetime = simulation._description["model"]["lifetime"]
-    acks = [ack for ack in history.batches if ack.first_iteration <= cycle.until]
-    # A batch that was set aside is also listed with the first iteration that lacks it.
-    acks = [it for it in acks if it.end(lifetime) + it.is_set_aside > cycle.first]
-    inputs = json.dumps([*map(asdict, acks)])
-    return (history.commits[-1].digest, hashlib.sha256(inputs.encode()).hexdigest()), inputs
+    (commit,) = simulation._commits(cycle.until, cycle.until + 1)
+    inputs = json.dumps([*map(asdict, lineage.batches_of(simulation, cycle))])
+    return (commit["digest"], hashlib.sha256(inputs.encode()).hexdigest()), inputs

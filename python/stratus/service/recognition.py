@@ -1,4 +1,4 @@
-"""Tells the journal's simulation from any other.
+"""Tells the journal's simulation, and its forks, from any other.
 
 Its identity is not enough, since the simulations of storage format 9 share theirs between clusters.
 """
@@ -6,16 +6,49 @@ Its identity is not enough, since the simulations of storage format 9 share thei
 from stratus.client.simulation import Simulation
 from stratus.errors import ConflictError
 from stratus.service.journal import Cycle, Journal
+from stratus.service.lineage import by_identity, first_commit
 from stratus.service.publishing import described
 from stratus.service.settings import Settings
 
 
-def refusal(settings: Settings) -> ConflictError:
-    """What is said of another simulation."""
+def refusal(settings: Settings, name: str | None = None) -> ConflictError:
+    """What is said of another simulation than the journal's, which may have another `name`."""
+    if name not in (None, settings.name):
+        return ConflictError(
+            f"{settings.folder} has fed {name}, and {settings.name} is no new fork of that. Give "
+            f"`--name {name}`. Or to begin again with {settings.name}, remove {settings.records}."
+        )
     return ConflictError(
         f"This cluster's {settings.name} is not the simulation that {settings.folder} has fed. "
         f"Restore that one. Or to begin again with this one, remove {settings.records}."
     )
+
+
+def is_fork(found: Simulation, journal: Journal) -> bool:
+    """Whether a simulation begins with a commit of the journal's history, as after `go-on`."""
+    identities = [it[1] for it in (journal.simulation(), *journal.former()) if it]
+    start = next(found._commits(0, None), None)
+    if not start or found.identity in identities:
+        return False
+    first = start["iteration"]
+    for parent in filter(None, (by_identity(found, it) for it in identities)):
+        if any(it["digest"] == start["digest"] for it in parent._commits(first, first + 1)):
+            # Simulations that have nothing else in common may have the same first guess.
+            return first > 0 or bool(parent.status()["doubt"])
+    if by_identity(found, identities[0]):
+        return False
+    # Its parent has been deleted, and the journal has the digests of analyses alone.
+    if (cycle := journal.last_through(first)) and cycle.until == first:
+        return journal.published(cycle)[0] == start["digest"]
+    ack = found.batch(last[0]) if (last := journal.last_batch_through(first)) else None
+    return bool(ack and (ack.id, ack.first_iteration, ack.sequence) == last)
+
+
+def follow_fork(fork: Simulation, journal: Journal) -> None:
+    """Has the cycles after a fork's first commit repeated, as if that had been restored."""
+    start = next(fork._commits(0, None))
+    place = start["iteration"], start["sequences"][0]
+    journal.follow(fork.name, fork.identity, _origin(fork), *place)
 
 
 def check_history(
@@ -43,7 +76,7 @@ def check_history(
 def _first_changed(simulation: Simulation, journal: Journal, commit: int) -> Cycle | None:
     """The cycle from which the published analyses up to `commit` are not the simulation's."""
     changed, due = None, {*journal.due_through(commit)}
-    while cycle := journal.last_through(commit):
+    while (cycle := journal.last_through(commit)) and cycle.until >= first_commit(simulation):
         commit = cycle.first - 1
         if cycle not in due and (digest := journal.published(cycle)[0]):
             commits = simulation.history(cycle.until, cycle.until + 1).commits

@@ -5,18 +5,23 @@ import logging
 import math
 import time
 from dataclasses import replace
+from functools import partial
 
 from stratus.client.simulation import Simulation
+from stratus.errors import ConflictError
 from stratus.service import forecast, metrics, recognition, sound_state
 from stratus.service.files import Files
 from stratus.service.intake import Intake
 from stratus.service.journal import Cycle
+from stratus.service.resending import TakenFiles
 from stratus.service.site import Site
 
 #: How often a service that waits for a cut-off checks that the simulation has not gone back.
 CHECK_PERIOD_S = 5.0
 #: After an outage, a cycle waits for its files for up to this part of the outage's length.
 CATCH_UP_SHARE = 0.1
+#: If the last analysis is dated further ahead than this, the service does not wait for that date.
+MAX_AHEAD_S = 3600
 #: How many batches the journal records in one transaction.
 PAGE_BATCHES = 10_000
 
@@ -29,8 +34,8 @@ class Session:
     def __init__(self, simulation: Simulation, site: Site) -> None:
         self._simulation, self._settings = simulation, site.settings
         self._journal, self._publisher = site.journal, site.publisher
-        self._guard = site.guard
-        self._files = Files(simulation, site)
+        self._guard, self._now_s = site.guard, partial(site.clock.now_s, simulation._transport)
+        self._files, self._taken = Files(simulation, site), TakenFiles(simulation, site)
         self._intake = Intake(
             self._files, site.inbox, site.settings.settle_s, simulation.is_ordered
         )
@@ -39,6 +44,8 @@ class Session:
         #: How far the open cycle's date has been moved, since cycles were missed.
         self._skipped_s = 0
         self._is_recognised = False
+        #: The last commit whose first guesses are known to follow from its own analyses.
+        self._checked = 0
         #: The journal's batches that have yet to be looked for in the simulation.
         self._unchecked = site.journal.batches_after(status["committed"], status["batch_count"])
 
@@ -49,7 +56,8 @@ class Session:
             self._journal.clear_suspicion(self._status["committed"], self._status["rewind_count"])
         self._record_batches()
         self._files.finish_interrupted()
-        cycle = self._catch_up()
+        if cycle := self._catch_up():
+            self._check_last_date()
         with self._intake:
             self._follow_schedule(cycle)
         self._publisher.finish()
@@ -73,23 +81,34 @@ class Session:
         date_s = max(last.date_s if last else 0, self._publisher.found_date_s)
         if not last or commit > last.until:
             # A journal that was put back does not know which dates those iterations have had.
-            date_s = max(date_s, self._settings.last_due(time.time()))
+            date_s = max(date_s, self._settings.last_due(self._now_s()))
         if unclosed:
             log.warning("someone else has run the cycle from iteration %d", unclosed.first)
             journal.forget(unclosed)
         return self._add_cycle(commit, date_s)
 
+    def _check_last_date(self) -> None:
+        """No cycle closes before its date, so a last analysis in the future shows a wrong clock."""
+        last, settings = self._journal.last_closed(), self._settings
+        date_s = max(last.date_s if last else 0, self._publisher.found_date_s)
+        if (ahead_s := date_s - self._now_s()) > MAX_AHEAD_S:
+            raise ConflictError(
+                f"The last analysis is dated {ahead_s:.0f} s ahead of the clock. Set the clock. Or "
+                "if it is right now, move `latest` and the analyses that are dated ahead out of "
+                f"the folder of --export, and remove {settings.records}."
+            )
+
     def _is_overtaken(self, cycle: Cycle) -> bool:
         """Whether someone else has gone past an open cycle, or has published its date."""
         if self._status["until"] >= cycle.until:
-            return self._status["until"] > cycle.until or cycle.date_s <= time.time()
+            return self._status["until"] > cycle.until or cycle.date_s <= self._now_s()
         return cycle.date_s <= self._publisher.found_date_s
 
     def _rescheduled(self, cycle: Cycle, last: Cycle | None) -> Cycle:
         """An open cycle, with the date that the present settings give it."""
         settings = self._settings
         coming_s = settings.date_after(
-            max(settings.last_due(time.time()), last.date_s if last else 0)
+            max(settings.last_due(self._now_s()), last.date_s if last else 0)
         )
         # No analysis is dated before a file that it has taken.
         newest_s = math.ceil(self._journal.newest_date_s(cycle.first))
@@ -103,8 +122,10 @@ class Session:
         for id, first in due:
             if self._journal.has_batch(id) and not self._simulation.batch(id):
                 log.warning("the simulation lacks %s, so it is sent again", id)
-                source = self._forecasts if forecast.ID.fullmatch(id) else self._files
+                source = self._forecasts if forecast.ID.fullmatch(id) else self._taken
                 source.send_again(id, first)
+        for first in sorted({first for id, first in due if forecast.ID.fullmatch(id)}):
+            self._forecasts.renew(first)
 
     def _add_cycle(self, commit: int, date_s: int) -> Cycle | None:
         """The cycle after the analysis that has this commit and date, unless that is the last."""
@@ -132,7 +153,7 @@ class Session:
             self._forecasts.prepare(cycle)
             cycle = replace(cycle, date_s=self._forecasts.date_of(cycle) or cycle.date_s)
         self._intake.open(cycle)
-        if cycle.date_s > time.time() + self._settings.period_s:
+        if cycle.date_s > self._now_s() + self._settings.period_s:
             log.warning(
                 "the next cycle is at %s, since an input or the last analysis is dated ahead",
                 cycle.date(),
@@ -142,7 +163,7 @@ class Session:
     def _close(self, cycle: Cycle) -> Cycle:
         """Waits for the cut-off, and until each file that is due has been tried."""
         settings = self._settings
-        is_past = settings.backlog == "each" and cycle.date_s < settings.last_due(time.time())
+        is_past = settings.backlog == "each" and cycle.date_s < settings.last_due(self._now_s())
         self._keep_up(cycle, is_past)
         self._wait_until(cycle.date_s + settings.cut_off_s)
         # While the cluster is away, the cycle stays open. `archive unset` lowers this count.
@@ -163,7 +184,7 @@ class Session:
 
     def _skip_backlog(self, cycle: Cycle) -> Cycle:
         """Gives a cycle the latest date that is due."""
-        date_s = self._settings.last_due(time.time())
+        date_s = self._settings.last_due(self._now_s())
         if date_s > cycle.date_s and self._settings.backlog == "merge":
             self._skipped_s += date_s - cycle.date_s
             missed, cycle = cycle, replace(cycle, date_s=date_s)
@@ -173,15 +194,15 @@ class Session:
         return cycle
 
     def _wait_until(self, moment_s: float) -> None:
-        while moment_s - time.time() > 2 * CHECK_PERIOD_S:
+        while moment_s - self._now_s() > 2 * CHECK_PERIOD_S:
             time.sleep(CHECK_PERIOD_S)
             self._intake.check()
             self._simulation.status()
-        time.sleep(max(moment_s - time.time(), 0))
+        time.sleep(max(moment_s - self._now_s(), 0))
 
     def _compute(self, cycle: Cycle) -> None:
         self._simulation.run(cycle.until, progress=False)
-        seconds = time.time() - cycle.date_s - self._settings.cut_off_s
+        seconds = self._now_s() - cycle.date_s - self._settings.cut_off_s
         is_repeated = self._journal.published(cycle)[0]
         self._publish_through(cycle.until)
         if not is_repeated:
@@ -194,6 +215,9 @@ class Session:
         self._record_batches()
         self._record_set_aside(commit)
         self._check_guarded(commit)
+        for cycle in (it for it in self._journal.due_through(commit) if it.until > self._checked):
+            self._forecasts.check_start(cycle)
+        self._checked = commit
         self._publisher.publish_through(commit)
 
     def _check_guarded(self, commit: int) -> None:

@@ -10,11 +10,14 @@ from typing import Any, Literal
 from stratus.csv_options import Csv
 from stratus.errors import InvalidError
 from stratus.products.files import check_path
+from stratus.service.faults import BadFileError
 
 #: How many digits each code of `name_time` stands for.
 _DIGITS = {"%Y": 4, "%y": 2, "%m": 2, "%d": 2, "%j": 3, "%H": 2, "%M": 2, "%S": 2}
-#: By default a file may be this much older than the analysis before its own.
-DEFAULT_LATENESS_S = 86_400
+#: By default a file may arrive this many periods after its date, and in any case this long.
+LATE_PERIODS, MIN_LATENESS_S = 5, 600
+#: By default a file that has had to wait may be this much older than the analysis before its own.
+MAX_WAIT_S = 86_400
 #: An input expires within this many iterations of the end of its retention.
 ANCHOR_INTERVAL = 50
 #: A longer retention is taken to be one that will be shortened when the disks fill.
@@ -84,9 +87,15 @@ class Settings:
         """The first date of an analysis that is later than `date_s`."""
         return (date_s // self.period_s + 1) * self.period_s
 
-    def allowed_age_s(self, gap_s: float) -> float:
-        """How much older a file may be than an analysis that is `gap_s` after the last."""
-        return self.max_age_s or max(gap_s, self.period_s) + max(DEFAULT_LATENESS_S, self.period_s)
+    def allowed_age_s(self, gap_s: float, lateness_s: float) -> float:
+        """How much older a file may be than an analysis that is `gap_s` after the last.
+
+        The file has arrived `lateness_s` after its own date.
+        """
+        most_s = max(MAX_WAIT_S, self.period_s)
+        late_s = min(max(LATE_PERIODS * self.period_s, MIN_LATENESS_S), most_s)
+        allowed_s = late_s if lateness_s > late_s else most_s
+        return self.max_age_s or max(gap_s, self.period_s) + allowed_s
 
     def room_until(self, until: int, retention: int | None) -> int:
         """How far the simulation must be able to run, for a cycle's inputs to expire."""
@@ -105,5 +114,5 @@ class Settings:
         try:
             date = datetime.datetime.strptime(found[0] if found else "", form)
         except ValueError:
-            raise InvalidError(f"Its name has no date of the form {form}.") from None
+            raise BadFileError(f"Its name has no date of the form {form}.") from None
         return date.replace(tzinfo=datetime.UTC).timestamp()

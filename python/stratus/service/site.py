@@ -3,10 +3,11 @@
 import contextlib
 import fcntl
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from stratus import durable
 from stratus.errors import ConflictError
+from stratus.service.clock import Clock
 from stratus.service.copies import Copies
 from stratus.service.guard import Guard
 from stratus.service.inbox import Inbox, check_settling
@@ -27,6 +28,7 @@ class Site:
     copies: Copies
     readers: Readers
     publisher: Publisher
+    clock: Clock = field(default_factory=Clock)
 
 
 @contextlib.contextmanager

@@ -12,8 +12,8 @@ from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
 from stratus.model import Model
 from stratus.reference import reference
-from stratus.service.files import Files
 from stratus.service.forecast import Forecasts
+from stratus.service.resending import TakenFiles
 from stratus.service.site import Site
 
 #: It leaves room for the trial's ending, within the 128 bytes of a name.
@@ -31,7 +31,7 @@ class Trials:
         self, cluster: Cluster, simulation: Simulation, site: Site, model: Model | None
     ) -> None:
         self._cluster, self._simulation, self._model = cluster, simulation, model
-        self._files = Files(simulation, site)
+        self._files = TakenFiles(simulation, site)
         self._forecasts = Forecasts(simulation, site.settings, site.journal)
 
     def require_room(self) -> None:
