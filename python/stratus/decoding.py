@@ -43,7 +43,11 @@ def is_labelled(values: Any) -> bool:
 def empty_part(labelled: Any) -> Any:
     """A slice with no values of the array behind the labels. It has its type."""
     variable = getattr(labelled, "variable", labelled)
-    return variable[(slice(0, 0),) * variable.ndim].data if variable.ndim else variable.data
+    try:
+        return variable[(slice(0, 0),) * variable.ndim].data if variable.ndim else variable.data
+    except IndexError:
+        # xarray cannot take an empty slice of a lazy array that has been reversed.
+        return variable[(slice(0, 1),) * variable.ndim].data[:0]
 
 
 def is_in_memory(labelled: Any) -> bool:

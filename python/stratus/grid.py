@@ -416,7 +416,12 @@ class Grid:
                 "This grid has no projection, so it knows no latitudes or longitudes. "
                 "Make it with `Grid.around(...)` or `Grid(..., projection=...)`."
             )
-        return pyproj.Transformer.from_crs("EPSG:4326", self.crs, always_xy=True)
+        try:
+            return pyproj.Transformer.from_crs("EPSG:4326", self.crs, always_xy=True)
+        except pyproj.exceptions.ProjError as error:
+            raise InvalidError(
+                f"This grid's projection is not one of the Earth, in metres: {error}"
+            ) from error
 
 
 def circles_the_earth(count: int, step_degrees: float) -> bool:

@@ -426,7 +426,7 @@ def test_a_simulation_takes_and_gives_only_the_meshs_cells(cluster, name, tmp_pa
         (lambda: sim.observe(table, reach=1), "no `reach`"),
         (lambda: sim.probe("off", off[:1]), "off the mesh"),
         (lambda: sim.assign(halved.isel(nCells=slice(None, None, -1))), "another order"),
-        (lambda: sim.assign(halved.isel(z=slice(None, None, -1))), "not in the mesh's order"),
+        (lambda: sim.assign(halved.isel(z=[0, 2, 1, 3, 4])), "has z at"),
         (lambda: sim.assign({"_mesh_cell": 0}), "no field `_mesh_cell`"),
         (lambda: sim.assign({"height": 0}), "differs from the mesh's"),
         (lambda: sim.assign({"t": np.zeros(sim._stored_shape)}), "does not fit"),

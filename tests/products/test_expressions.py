@@ -81,7 +81,7 @@ MISTAKES = {
     "with a slice that rises": lambda: {"p": field("w").isel(x=[1, 0])},
     "cannot be selected along z": lambda: {"p": field("w").sel(z=123)},
     "has 15 values along x, and another has 14": lambda: {"p": field("w") + np.ones(14)},
-    "other coordinates along x": lambda: {
+    "has x at .* but the grid has it at": lambda: {
         "p": field("w") + xr.DataArray(np.ones(15), {"x": range(15)})
     },
     "too few for a box of 6": lambda: {"p": field("w").coarsen(z=6).max()},

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use axum::extract::FromRequestParts;
 use axum::http::Method;
 use axum::http::request::Parts;
@@ -63,6 +64,14 @@ impl PathSimulation {
 
     pub fn metadata(&self) -> Metadata {
         serde_json::from_str(&self.definition.attributes).expect("it was read before it was logged")
+    }
+
+    /// A hash of where its cells are: the shape, the periodic axes and its `metadata`'s coordinates.
+    pub fn domain(&self, metadata: &Metadata) -> String {
+        let grid = self.definition.grid;
+        let text = serde_json::to_vec(&(grid.shape(), grid.periodic(), &metadata.coordinates));
+        let hash = digest(&SHA256, &text.expect("the coordinates were read from JSON"));
+        hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
     /// The metadata of one commit.

@@ -30,6 +30,10 @@ class Derivation:
             raise InvalidError("Each product needs a name, as in `sim.derive(composite=product)`.")
         self._commits: list[tuple[Reading, Lease, Source]] = []
         self.recipe = recipe_for(products, self._add(sim, iteration), self._find)
+        self.recipe.json["made_for"] = [
+            {"domain": it._description["domain"], "members": self.recipe.members_read(source)}
+            for it, _, source in self._commits
+        ]
 
     def compute(self) -> xr.Dataset:
         """Has the nodes compute them."""
@@ -66,20 +70,24 @@ class Derivation:
         dims = description["metadata"].get("dimensions") or AXES[-len(description["shape"]) :]
         state, missing = State(description, lease), Declaration.of(description).missing_state
         about = dims, description["periodic"], len(self._commits), missing
-        if mesh := stated_mesh(description):
+        if stated_mesh(description):
             slots = layout_of(state).slots
             source = MeshSource(state.slots(), *about, cells=state.dataset(), slots=slots)
         else:
             source = Source(state.dataset(), *about)
         for first, _, other in self._commits[:1]:
-            layouts = [it and it["layout"] for it in (mesh, stated_mesh(first._description))]
-            if layouts[0] != layouts[1] or not all(
-                _is_same_axis(source, other, *pair) for pair in zip(dims, other.dims, strict=False)
-            ):
-                raise InvalidError(f"{sim.name} has another grid than {first.name}.")
+            if first._path != sim._path:
+                _check_same_place(sim, source, first, other)
         self._commits.append((sim, lease, source))
         return source
 
 
-def _is_same_axis(one: Source, other: Source, dim: str, others_dim: str) -> bool:
-    return one.dataset[dim].variable.equals(other.dataset[others_dim].variable)
+def _check_same_place(sim: "Reading", source: Source, first: "Reading", other: Source) -> None:
+    lead = f"{sim.name} has another grid than {first.name}."
+    meshes = [stated_mesh(it._description) or {} for it in (sim, first)]
+    if meshes[0].get("layout") != meshes[1].get("layout"):
+        raise InvalidError(lead)
+    try:
+        source.check_is_at(other)
+    except InvalidError as error:
+        raise InvalidError(f"{lead} {error}") from None

@@ -19,7 +19,8 @@ from stratus.member_files import as_member_files, wrf
 from stratus.member_files.writing import FROM_CLUSTER
 from stratus.model import vectors
 from stratus.netcdf import require_whole_source
-from stratus.units import conversion, split_units
+from stratus.placing.quantities import check_units
+from stratus.units import split_units
 
 if TYPE_CHECKING:
     from stratus.model import Model
@@ -80,7 +81,7 @@ def opened(source: Any, model: Declaration, axes: Sequence[str] = ()) -> Any:
     `axes` are those of the grid, unless the source is to show them.
     """
     if files := as_member_files(source):
-        return files.fields(model.state, model.missing_state)
+        return files.fields(model.state, model.missing_state, model.attributes)
     is_path = isinstance(source, str | os.PathLike)
     found, is_export = open_fields(source, model.state, axes) if is_path else (source, False)
     require_whole_source(found)
@@ -131,12 +132,7 @@ def plain(source: Any, model: Declaration) -> dict[str, Any]:
         attributes = model.attributes.get(name, {})
         dtype = vectors.numpy_type(model.state[name]).base
         _check_packing(name, fields[name], attributes, dtype, is_commit(source))
-        wanted = attributes.get("units")
-        if units and wanted and conversion(units, wanted) != 1:
-            raise InvalidError(
-                f"Field `{name}` is in {units}, but the model declares {wanted}. "
-                "Convert it, or correct its units."
-            )
+        check_units(name, units, attributes.get("units"))
     return fields
 
 

@@ -5,7 +5,7 @@ the client sends only the defaults of the new fields. Like an initial state, tho
 checked and hashed before the fork exists.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
@@ -40,7 +40,9 @@ def check_surfaces(model: "Model", parent: Mapping[str, Any]) -> None:
             )
 
 
-def new_fields(model: "Model", parent: Mapping[str, Any], mesh: Mesh | None) -> Initial | None:
+def new_fields(
+    model: "Model", parent: Mapping[str, Any], mesh: Mesh | None, heights: Callable[[], Any]
+) -> Initial | None:
     """The first values of the fields that the parent lacks, if there are any."""
     kept = Declaration.of(parent).state
     added = {name: dtype for name, dtype in model.state.items() if name not in kept}
@@ -55,7 +57,9 @@ def new_fields(model: "Model", parent: Mapping[str, Any], mesh: Mesh | None) -> 
     values = {name: model.defaults[name] for name in added}
     if mesh:
         return MeshInitial(values, declared, mesh, parent, is_assigned=True)
-    return Initial(values, declared, None, parent["shape"], parent, is_assigned=True)
+    return Initial(
+        values, declared, None, parent["shape"], parent, is_assigned=True, heights=heights
+    )
 
 
 def attributes(

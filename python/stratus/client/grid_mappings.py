@@ -127,6 +127,10 @@ def _for_pyproj(mapping: dict[str, Any]) -> dict[str, Any]:
     # With one parallel, pyproj puts the origin on that parallel.
     if is_cone and isinstance(parallel, Real) and origin not in (None, parallel):
         mapping["standard_parallel"] = [float(parallel)] * 2
+    for key in {"semi_major_axis", "semi_minor_axis", "earth_radius"} & mapping.keys():
+        # CF has them in metres. Some radar composites have all their lengths in kilometres.
+        if 6300 < (length := np.asarray(mapping[key], "f8").item()) < 6400:
+            mapping[key] = 1000 * length
     is_flattened = mapping.get("inverse_flattening") or "semi_minor_axis" in mapping
     if "semi_major_axis" in mapping and not is_flattened:
         mapping["earth_radius"] = mapping.pop("semi_major_axis")

@@ -1,35 +1,36 @@
 """Initial or assigned cells, produced one piece at a time so that no process holds them all."""
 
-import contextlib
 import hashlib
 import math
 import os
 import secrets
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from stratus import buffers, native
 from stratus.bounded_map import bounded_map, cores
 from stratus.boxes import Box, extent, hull, in_c_order, overlap, within
-from stratus.client import altitudes, coordinates, fields, grid_mappings, members
+from stratus.client import coordinates, fields, grid_mappings, members
 from stratus.client.box_sums import BoxSums
+from stratus.client.described_grid import described_grid
 from stratus.client.fields import Declaration
+from stratus.client.given import Given
 from stratus.client.opened_exports import OpenedExports
-from stratus.client.rechunk import unchunked
 from stratus.client.spool import Spool, corner, spooled
-from stratus.client.stores import zarr_fill
 from stratus.decoding import is_in_memory, is_labelled
 from stratus.errors import ConflictError, InvalidError
 from stratus.folder import StrPath
-from stratus.grid import Grid, circles_the_earth, grid_of, heights_digest
+from stratus.grid import Grid, circles_the_earth, heights_digest
 from stratus.member_files import MemberFiles, as_member_files
 from stratus.member_files.spooled import TILE_BYTES, spooled_digest
 from stratus.mesh import Mesh
-from stratus.model import surfaces, vectors
+from stratus.model import vectors
 from stratus.model.resolved import record_dtype
+from stratus.placing import horizontal
+from stratus.placing.domain import Domain
 
 if TYPE_CHECKING:
     from stratus.model import Model
@@ -45,17 +46,6 @@ MAX_THREADS = 16
 MAX_READS = 64
 
 
-class _Given(NamedTuple):
-    """A source's arrays, in the model's units and with the grid's axes."""
-
-    #: Each field, as it was given.
-    whole: dict[str, Any]
-    #: Each scalar field, and each member of a vector.
-    split: dict[str, Any]
-    #: Each field's `zarr_fill`.
-    fills: dict[str, Any]
-
-
 class Initial:
     """Some or all fields of a simulation's cells, and the grid that they lie on.
 
@@ -68,6 +58,7 @@ class Initial:
         is_assigned: Whether the source replaces some fields of the `existing` simulation.
         member: The one member of each field that it replaces.
         is_copied: Whether the source is a dict of arrays that nobody else can change.
+        heights: Fetches the heights of the `existing` simulation, if they vary by column.
     """
 
     def __init__(
@@ -81,6 +72,7 @@ class Initial:
         is_assigned: bool = False,
         member: int | None = None,
         is_copied: bool = False,
+        heights: Callable[[], Any] | None = None,
     ) -> None:
         self._model = model if isinstance(model, Declaration) else Declaration.of_model(model)
         self._source, self._version = source, fields.version(source)
@@ -91,7 +83,9 @@ class Initial:
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
         if files := as_member_files(source):
-            files.check(grid_of(existing) if existing and is_assigned else grid)
+            files.check(
+                Domain.described(existing, heights) if existing and is_assigned else Domain.of(grid)
+            )
         stated = grid or (Grid(shape) if shape and is_assigned else None)
         opened = fields.opened(source, self._model, stated.axes if stated else ())
         #: A path is read through its manifest instead.
@@ -118,7 +112,7 @@ class Initial:
         self.labels = (
             members.Labels.from_metadata(existing["metadata"]) if existing else members.Labels()
         )
-        given = _Given({}, {}, {})
+        given = Given(self._model, {}, {}, {})
         if not self._function:
             given = self._prepared(opened, shape or stored_shape, may_copy=not is_shared)
         is_computed = bool(self._function) or any(map(_is_computed, given.split.values()))
@@ -141,16 +135,23 @@ class Initial:
         #: How many threads read at once, and the most cells that each is asked for.
         self.threads = max(2, min(self.member_bytes // (2 * SLAB_BYTES), cores(), MAX_THREADS))
         self.box_cells = (TILE_BYTES if self._is_copied else SLAB_BYTES) // self._dtype.itemsize
-        self._check_shapes(given, self.shape)
+        given.check_shapes(self.shape, self.shape)
         is_own = coordinates.has_own_grid(opened)
         self._crs = grid_mappings.projection(opened, given.split)
-        if grid is None and existing and tuple(existing["shape"]) == self.shape:
-            grid = grid_of(existing) if existing["metadata"].get("coordinates") else None
+        places = None
+        if existing and tuple(existing["shape"]) == self.shape:
+            stored = Domain.described(existing, heights)
+            grid, places = grid or stored.grid, stored.places
         #: The grid, if the caller or the source's coordinates give one.
         self.grid = grid
         if grid is None and not is_assigned:
-            self.grid = coordinates.described_grid(given.split, self.shape, self._crs, is_own)
-        self._given = self._fitted(given, self.whole)
+            self.grid = described_grid(given.split, self.shape, self._crs, is_own)
+        self._domain = Domain.of(self.grid, self.shape, places, heights)
+        self._given = given.placed_on(self._domain, self.whole, self._crs)
+        #: Where a new simulation lies, if its source says but its grid has no projection.
+        self.places = None
+        if existing is None and not (self.grid and self.grid.crs):
+            self.places = horizontal.sampled_places(self._given.split.values(), opened, self.shape)
         #: The axes that wrap round, by the caller's grid or else by the source's label.
         self.periodic = tuple(
             grid.periodic if grid else coordinates.periodic_axes(opened, self.shape)
@@ -165,7 +166,7 @@ class Initial:
         """Over terrain, the field `height` is the grid's, and no source may give another."""
         if not (digest := heights_digest(grid.to_metadata())):
             return
-        (own,) = self._values("height", self._given, self.shape, self.whole)
+        (own,) = self._given.values("height", self.shape, self.whole)
         own = np.broadcast_to(own[..., 0], self.shape)
         if heights_digest(Grid(self.shape, levels=own).to_metadata()) != digest:
             raise InvalidError(
@@ -180,6 +181,7 @@ class Initial:
         member: int | None,
         is_shared: bool = False,
         mesh: Mesh | None = None,
+        heights: Callable[[], Any] | None = None,
     ) -> "Initial":
         """New values for some fields of the simulation that has this description and mesh."""
         model, shape = Declaration.of(description), description["shape"]
@@ -188,10 +190,10 @@ class Initial:
 
             return MeshInitial(source, model, mesh, description, is_assigned=True, member=member)
         if member is not None and (files := as_member_files(source)):
-            files.check(grid_of(description))
-            source = files.fields_of_member(model.state, model.missing_state)
+            files.check(Domain.described(description, heights))
+            source = files.fields_of_member(model.state, model.missing_state, model.attributes)
         return cls(
-            source, model, None, shape, description, is_shared, is_assigned=True, member=member
+            source, model, None, shape, description, is_shared, True, member, heights=heights
         )
 
     @property
@@ -266,13 +268,13 @@ class Initial:
         given, shape, window, sides = self._given, self.shape, box, extent(box)
         if self._function:
             given = self._prepared(self._function(*box), sides, may_copy=False)
-            self._check_shapes(given, sides)
-            given, shape = self._fitted(given, box), sides
+            given.check_shapes(sides, self.shape)
+            given, shape = given.placed_on(self._domain, box, self._crs), sides
             window = tuple(slice(0, length) for length in sides)
         columns = [
             np.asarray(values, vectors.item_of(declared))
             for name, declared in self._model.state.items()
-            for values in self._values(name, given, shape, window)
+            for values in given.values(name, shape, window)
         ]
         cells, axes = buffers.empty(sides, self._dtype), (1, 1, *sides)[-3:]
         native.pack(_bytes(cells), [np.broadcast_to(it, (*axes, it.shape[-1])) for it in columns])
@@ -280,65 +282,9 @@ class Initial:
             raise _replaced(self._source)
         return cells
 
-    def _values(self, name: str, given: _Given, shape: Sequence[int], box: Box) -> list[np.ndarray]:
-        """A field's checked values, which broadcast to a box. Each has some members, last."""
-        if surfaces.is_marked(self._model.attributes.get(name), shape):
-            box = (slice(0, 1), *box[1:])
-
-        def read(key: str) -> np.ndarray:
-            values = fields.read(key, given.split[key], shape, box, self._model, given.fills)
-            return values[..., None]
-
-        if not (size := vectors.size_of(declared := self._model.state[name])):
-            return [read(name)]
-        whole = given.whole[name]
-        if (self._is_copied or type(whole) is np.ndarray) and whole.shape == (*shape, size):
-            # Its members are read one by one only to name a bad one.
-            with contextlib.suppress(InvalidError):
-                every = (*box, slice(0, size))
-                return [fields.read(name, whole, shape, every, self._model, given.fills)]
-        return list(map(read, vectors.member_names(name, declared)))
-
-    def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> _Given:
-        whole = coordinates.with_places(fields.plain(source, self._model), source)
-        split: dict[str, Any] = {}
-        if self._exports:
-            self._exports.check(source, whole)
-        fills = {name: zarr_fill(field) for name, field in whole.items()}
-        self.labels.learn(whole, self._model.state)
-        self.labels.check_stated(source, whole, self._model.state)
-        for name, declared in self._model.state.items():
-            field = unchunked(whole[name]) if may_copy else whole[name]
-            if size := vectors.size_of(declared):
-                parts = members.split(name, self.labels.aligned(name, field, size), size, shape)
-                split |= zip(vectors.member_names(name, declared), parts, strict=True)
-            else:
-                split[name] = field
-        split = coordinates.with_grid_axes(split)
-        split = {name: altitudes.above_sea_level(field, source) for name, field in split.items()}
-        return _Given(whole, split, fills)
-
-    def _check_shapes(self, given: _Given, shape: tuple[int, ...]) -> None:
-        for name, field in given.whole.items():
-            if size := vectors.size_of(self._model.state[name]):
-                members.check_not_an_axis(name, field, size, self.shape)
-        fields.check_shapes(given.split, shape)
-        for key, field in () if self._is_copied else given.split.items():
-            name = key.partition("[")[0]
-            if not surfaces.is_marked(self._model.attributes.get(name), shape):
-                continue
-            first_of_three = (1, 1, 1, *np.shape(field))[-3]
-            levels = field.sizes.get("z", 1) if is_labelled(field) else first_of_three
-            if levels > 1:
-                raise InvalidError(f"`{name}` is a Surface, but is given on {levels} levels.")
-
-    def _fitted(self, given: _Given, box: Box) -> _Given:
-        fitted = {
-            name: coordinates.fitted(name, field, self.grid, box, self._crs)
-            for name, field in given.split.items()
-            if self.grid and hasattr(field, "coords")
-        }
-        return given._replace(split=given.split | fitted)
+    def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> Given:
+        given = Given.of(source, self._model, self.labels, shape, self._exports, may_copy=may_copy)
+        return given._replace(is_copied=self._is_copied)
 
     def _hash(self, slabs: Sequence[Box]) -> list[bytes]:
         """The digest of each slab. The same read gives the sums by which boxes are checked."""

@@ -8,15 +8,15 @@ from typing import Any, Self
 
 import numpy as np
 
-from stratus.client.coordinates import axis_of
+from stratus.client.coordinates import MEMBER_NAME, axis_of
 from stratus.decoding import decoded
 from stratus.errors import InvalidError
 from stratus.grid import AXES
 from stratus.model import vectors
+from stratus.placing.quantities import check_one_time
 
 #: The attribute of a simulation that has its members' labels.
 LABELS = "stratus_members"
-MEMBER_NAME = re.compile(r"(?i).*(member|ensemble|reali[sz]ation).*|n?_?(ens|mem)(_.*)?|number")
 
 
 class Labels:
@@ -153,6 +153,13 @@ def split(name: str, field: Any, size: int, shape: Sequence[int] | None) -> list
     if isinstance(field, np.ndarray):
         return [field[(..., number) if is_last else (number, ...)] for number in range(size)]
     return [_Member(field, number, is_last) for number in range(size)]
+
+
+def check_time(name: str, field: Any, size: int, source: Any) -> None:
+    """Raises if the labels of a vector, or of its Dataset, give its members different times."""
+    if hasattr(field, "coords") and field.ndim:
+        labelled = source if hasattr(source, "data_vars") else field
+        check_one_time(name, _member_dimension(name, field, size), labelled)
 
 
 def check_not_an_axis(name: str, field: Any, size: int, shape: Sequence[int]) -> None:

@@ -11,17 +11,20 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stratus.bounded_map import bounded_map
-from stratus.boxes import in_c_order
-from stratus.client import fields, members
+from stratus.boxes import Box, in_c_order
+from stratus.client import coordinates, fields, members
 from stratus.client.fields import Declaration
 from stratus.client.initial import SLAB_BYTES, Initial, InitialLike
 from stratus.errors import InvalidError
 from stratus.folder import local_path
 from stratus.member_files import as_member_files
-from stratus.mesh import Mesh, files
+from stratus.mesh import Mesh
+from stratus.mesh.centres import each_member, has_places
+from stratus.mesh.contents import PLACES_ATTRIBUTE, opened
 from stratus.mesh.layout import HIDDEN_STATE
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
+from stratus.placing.domain import Domain, placed
 
 if TYPE_CHECKING:
     from stratus.model import Model
@@ -49,19 +52,20 @@ class MeshInitial(Initial):
         # Coordinates have been compared with the mesh, and are of no use to a grid of slots.
         existing = existing and {**existing, "metadata": existing["metadata"] | {"coordinates": {}}}
         self._inner: Initial | None = None
+        defaults = {k: v for k, v in own.defaults.items() if k in own.state and not is_assigned}
+        own = replace(own, defaults=_on_cells(defaults, own, mesh))
+        stored = existing and {**existing, "shape": mesh.shape}
+        self._is_empty = None
         if member_files := as_member_files(source):
             bound = member_files._on(mesh)
-            if member is None:
-                copied = bound.fields(own.state, own.missing_state)
-            else:
-                copied = bound.fields_of_member(own.state, own.missing_state)
-            for name in () if is_assigned else own.defaults.keys() - copied.keys():
-                default = np.broadcast_to(own.defaults[name], mesh.shape)
-                is_number = not np.ndim(own.defaults[name])
-                copied[name] = own.defaults[name] if is_number else mesh._layout.in_slots(default)
+            read = bound.fields if member is None else bound.fields_of_member
+            copied = read(own.state, own.missing_state, own.attributes)
+            for name in defaults.keys() - copied.keys():
+                copied[name] = _default_in_slots(name, own, mesh, stored)
+            if not all(map(np.ndim, copied.values())):
+                self._is_empty = mesh._layout.in_slots(np.ones(mesh.shape[-1], bool)) == 0
         else:
-            stored = existing and {**existing, "shape": mesh.shape}
-            plain = _without_coordinates(source, own, mesh)
+            plain = _on_cells(fields.opened(source, own), own, mesh)
             self._inner = Initial(plain, own, None, mesh.shape, stored, False, is_assigned, member)
             copied = _in_slots(self._inner, own, mesh)
         if not is_assigned:
@@ -74,37 +78,44 @@ class MeshInitial(Initial):
         self.grid = mesh._grid
         self.labels = self._inner.labels if self._inner else self.labels
 
+    def cells(self, box: Box) -> np.ndarray:
+        """An empty slot has zeros, even if one number stands for a whole field."""
+        cells = super().cells(box)
+        if self._is_empty is not None:
+            cells[..., self._is_empty[box[-2:]]] = np.zeros((), cells.dtype)
+        return cells
+
     def attributes(self, field: str) -> dict[str, Any]:
         return self._inner.attributes(field) if self._inner and field in self._inner.names else {}
 
 
 def own_mesh(source: Any) -> Mesh | None:
     """The mesh of a Dataset, a NetCDF file or an export that says where its cells are."""
-    is_path, has_places = isinstance(source, str | os.PathLike), False
+    is_path, is_placed = isinstance(source, str | os.PathLike), False
     # A source that cannot be opened is opened again for its fields, and that says why.
     with contextlib.suppress(InvalidError, ValueError):
         if is_path and not local_path(source).is_file():
             from stratus.client.export_store import document, zarr_store
 
             stated = document(zarr_store(source), "zarr.json").get("attributes", {})
-            has_places = files.PLACES_ATTRIBUTE in stated
+            is_placed = PLACES_ATTRIBUTE in stated
         elif is_path or hasattr(source, "data_vars"):
-            with files.opened(source) as contents:
-                has_places = files.has_places(contents)
-    return Mesh.read(source) if has_places else None
+            with opened(source) as contents:
+                is_placed = has_places(contents)
+    return Mesh.read(source) if is_placed else None
 
 
-def _without_coordinates(source: Any, model: Declaration, mesh: Mesh) -> Any:
-    """The source, with its levels as y and its cells as x, once they are known to be the mesh's."""
-    found: Any = fields.opened(source, model)
+def _on_cells(found: Any, model: Declaration, mesh: Mesh) -> Any:
+    """A source whose arrays have been placed, with their levels as y and their cells as x."""
     if not hasattr(found, "items"):
         return found
     if hasattr(found, "data_vars"):
-        dimension = _checked(found, mesh)
-        names = found.data_vars.keys() & model.state.keys()
-        kept = found[list(names)].drop_vars(found.coords.keys() - {*_member_labels(found)})
+        names = [it for it in model.state if it in found.data_vars]
+        kept = found[names].drop_vars(found.coords, errors="ignore")
+        moved = _placed({it: found[it] for it in names}, found, model, mesh)
+        kept = kept.drop_vars(names).assign(moved)
         kept.attrs = {k: v for k, v in found.attrs.items() if k == members.LABELS}
-        return kept.assign({it: _renamed(it, kept[it], dimension, model, mesh) for it in names})
+        return kept
     plain = dict(found)
     if mesh.heights is not None and np.array_equal(plain.get("height", 0), mesh.heights):
         del plain["height"]
@@ -113,43 +124,65 @@ def _without_coordinates(source: Any, model: Declaration, mesh: Mesh) -> Any:
             "`height` differs from the mesh's, which a simulation keeps. Leave it out."
         )
     for name, field in plain.items():
-        if hasattr(field, "coords") and name in model.state:
-            dimension = _checked(field.to_dataset(name="_"), mesh) if field.ndim else ""
-            field = field.drop_vars(field.coords.keys() - {*_member_labels(field)})
-            plain[name] = _renamed(name, field, dimension, model, mesh)
+        if hasattr(field, "coords") and field.ndim and name in model.state:
+            plain |= _placed({name: field}, field.to_dataset(name="_"), model, mesh)
     return plain
 
 
-def _member_labels(labelled: Any) -> list[str]:
-    return [it for it in labelled.indexes if members.MEMBER_NAME.fullmatch(str(it))]
+def _placed(arrays: dict[str, Any], dataset: Any, model: Declaration, mesh: Mesh) -> dict[str, Any]:
+    """Some of a Dataset's arrays. They keep no coordinates but the labels of their members."""
+    domain, moved = Domain.of(mesh), {}
+    with opened(dataset) as contents:
+        is_profile = not any(n == mesh.shape[-1] for n in dataset.sizes.values())
+        cells = "" if is_profile and "_" in dataset else mesh._cells.check(contents)
+        first = next(each_member(contents))
+    for name, field in arrays.items():
+        size = vectors.size_of(model.state[name])
+        field = field.squeeze([it for it in field.dims if field.sizes[it] == 1 and size != 1])
+        level = _level_dimension(name, field, cells, size, mesh)
+        labels = {k: it for k, it in field.coords.variables.items() if not it.ndim}
+        labels = {"_z" if k == "z" else k: it for k, it in labels.items() if k != "latitude"}
+        members_of = [it for it in field.indexes if coordinates.MEMBER_NAME.fullmatch(str(it))]
+        field = field.drop_vars(field.coords.keys() - {*members_of})
+        field = field.rename(
+            {k: it for k, it in {cells: "x", level: "z"}.items() if k in field.dims}
+        )
+        if size:
+            members.check_time(name, field, size, dataset)
+        if level:
+            labels = domain.level_labels(first, cells, level, model.state)
+        elif "_z" in labels:
+            labels["_z"] = labels["_z"].copy()
+            labels["_z"].attrs["original_name"] = "z"
+        field = placed(name, field.assign_coords(labels), domain).drop_vars(labels)
+        if level and field.sizes["z"] > mesh.shape[0]:
+            above, below = field.isel(z=slice(1, None)), field.isel(z=slice(-1))
+            field = ((above + below) / 2).assign_attrs(field.attrs)
+        moved[name] = field.rename(z="y") if level else field
+    return moved
 
 
-def _checked(dataset: Any, mesh: Mesh) -> str:
-    """The dimension of a Dataset's cells. Raises unless they and its levels are the mesh's."""
-    with files.opened(dataset) as contents:
-        return mesh._cells.check(contents)
-
-
-def _renamed(name: str, field: Any, cells: str, model: Declaration, mesh: Mesh) -> Any:
-    """A field whose dimensions are y, x and its members, as far as it has those."""
-    size = vectors.size_of(model.state[name])
-    field = field.squeeze(
-        [it for it in field.dims if field.sizes[it] == 1 and size != 1], drop=True
-    )
-    others = [it for it in field.dims if it != cells and not members.MEMBER_NAME.fullmatch(str(it))]
-    count, names = mesh.shape[0] if len(mesh.shape) == 2 else -2, {cells: "x"}
+def _level_dimension(name: str, field: Any, cells: str, size: int | None, mesh: Mesh) -> Any:
+    """That of a field's levels or their faces, if it has one. Raises if it has any other."""
+    others = [it for it in field.dims if it != cells and not coordinates.is_no_axis(it)]
+    count = mesh.shape[0] if len(mesh.shape) == 2 else -2
     levels = [it for it in others if field.sizes[it] in (count, count + 1)]
     if len(levels) > 1 or len(field.dims) - len(levels) - (cells in field.dims) > bool(size):
         raise InvalidError(
             f"Field `{name}` has the dimensions {dict(field.sizes)}, but the mesh's shape is "
             f"{mesh.shape}. Select one time, and name any members' dimension `member`."
         )
-    for level in levels:
-        names[level] = "y"
-        if field.sizes[level] > count:
-            above, below = field.isel({level: slice(1, None)}), field.isel({level: slice(-1)})
-            field = ((above + below) / 2).assign_attrs(field.attrs)
-    return field.rename({old: new for old, new in names.items() if old in field.dims})
+    return next(iter(levels), None)
+
+
+def _default_in_slots(name: str, model: Declaration, mesh: Mesh, stored: Any) -> Any:
+    """The default of a field that member files lack. A number stays one."""
+    if not np.ndim(default := model.defaults[name]):
+        return default
+    if type(default) is np.ndarray and members.fits(default.shape, mesh.shape):
+        return mesh._layout.in_slots(np.broadcast_to(default, mesh.shape))
+    alone = replace(model, state={name: model.state[name]})
+    return _in_slots(Initial({}, alone, None, mesh.shape, stored), alone, mesh)[name]
 
 
 def _in_slots(cells: Initial, model: Declaration, mesh: Mesh) -> dict[str, np.ndarray]:

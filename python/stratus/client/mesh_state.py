@@ -1,5 +1,6 @@
 """A commit on a mesh, along the mesh's own cells. Nodes hold its slots, which nobody else sees."""
 
+import json
 import math
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
@@ -10,11 +11,14 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from stratus.cached import cached_property
+from stratus.client.coordinates import DIRECTION_KEY
 from stratus.client.lazy_indexing import read_at
 from stratus.errors import ConflictError
-from stratus.mesh import Mesh, files, ugrid
+from stratus.mesh import Mesh, ugrid
+from stratus.mesh.contents import PLACES_ATTRIBUTE, RADIUS_ATTRIBUTE
 from stratus.mesh.definition import METADATA_KEY
 from stratus.mesh.layout import CELL_FIELD, CENTRE_FIELDS, HIDDEN_STATE, KNOWN, Layout
+from stratus.placing.vertical import UPWARDS_KEY
 
 if TYPE_CHECKING:
     from stratus.client.state import State
@@ -136,9 +140,15 @@ def along_cells(dataset: xr.Dataset) -> xr.Dataset:
     ):
         degrees = indexing.LazilyIndexedArray(_Degrees(slots, column))
         coordinates[name] = xr.Variable([dimension], degrees, labels, {"_FillValue": None})
+    # On coordinates, these outlast a selection of fields and any arithmetic.
+    coordinates["latitude"].attrs |= json.loads(slots.stated.get("marks", "{}"))
+    if "z" in coordinates:
+        z = coordinates["z"] = coordinates["z"].copy(deep=False)
+        z.attrs[DIRECTION_KEY] = rising = 1 if z.values[-1] > z.values[0] else -1
+        z.attrs |= {UPWARDS_KEY: up * rising} if (up := slots.stated.get("upwards")) else {}
     attributes = {
-        files.PLACES_ATTRIBUTE: slots.stated["places"],
-        files.RADIUS_ATTRIBUTE: slots.stated["radius"],
+        PLACES_ATTRIBUTE: slots.stated["places"],
+        RADIUS_ATTRIBUTE: slots.stated["radius"],
     }
     return xr.Dataset(fields, coordinates, dataset.attrs | attributes)
 

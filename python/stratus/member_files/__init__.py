@@ -7,6 +7,7 @@ import math
 import os
 from collections import deque
 from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -14,22 +15,24 @@ import numpy as np
 
 from stratus.bounded_map import bounded_map
 from stratus.cached import cached_property
-from stratus.client.coordinates import DIRECTION_KEY, periodic_axes, points_down
+from stratus.client.coordinates import periodic_axes
 from stratus.durable import discard_drafts, replacing
 from stratus.errors import InvalidError
 from stratus.folder import StrPath, local_path
 from stratus.grid import Grid
 from stratus.levels import at_columns, level_of
-from stratus.member_files import drafting, wrf, writing
+from stratus.member_files import drafting, places, states, wrf, writing
 from stratus.member_files.member import Member, Variable, labelled
-from stratus.member_files.meshes import Ensemble, MeshMember, cells_of_state
-from stratus.member_files.places import Domain, MeshDomain
-from stratus.member_files.spooled import SpooledField, Tiling
+from stratus.member_files.meshes import Ensemble, MeshMember
+from stratus.member_files.spooled import SpooledField, Tiling, spooled_digest
 from stratus.member_files.updates import FixedFaces
-from stratus.mesh import Mesh, files, rows
+from stratus.mesh import Mesh, file_levels, rows
+from stratus.mesh.centres import is_of_a_mesh
+from stratus.mesh.contents import PLACES_ATTRIBUTE, Contents
 from stratus.model import vectors
 from stratus.netcdf import LOCK, open_under_lock
-from stratus.units import conversion, in_units
+from stratus.placing.domain import Domain
+from stratus.units import in_units
 
 #: The variables that add up to the pressure, in MPAS's and ICON's files.
 _PRESSURES = [("pressure",), ("pressure_base", "pressure_p"), ("pres",), ("P",)]
@@ -43,11 +46,14 @@ class MemberFiles:
 
     Args:
         grid: For files on a mesh that lack its centres, heights or edges: the `Mesh`, or the
-            paths of the files that have them.
+            paths of the files that have them. For WRF's files, a `Grid` whose heights count
+            in place of their own.
     """
 
     def __init__(
-        self, paths: Iterable[StrPath], grid: Mesh | StrPath | Iterable[StrPath] | None = None
+        self,
+        paths: Iterable[StrPath],
+        grid: Grid | Mesh | StrPath | Iterable[StrPath] | None = None,
     ) -> None:
         self.paths = (
             [] if isinstance(paths, str | os.PathLike) else [local_path(it) for it in paths]
@@ -56,20 +62,19 @@ class MemberFiles:
             raise InvalidError("Give a list of paths, with a file for each member.")
         if repeated := [it for n, it in enumerate(self.paths) if it in self.paths[:n]]:
             raise InvalidError(f"{repeated[0]} is listed twice. Members need different paths.")
-        if isinstance(grid, Grid):
-            raise InvalidError(
-                "`grid` is for files on a mesh. Give a Grid to `cluster.simulation`."
-            )
+        self._stated_grid = grid if isinstance(grid, Grid) else None
+        grid = None if self._stated_grid else grid
         self._mesh_sources: Any = [grid] if isinstance(grid, str | os.PathLike) else grid
         #: Set in the copies that are read or written for one mesh.
         self._ensemble: Ensemble | None = None
         self._mesh: Mesh | None = None
+        self._domain = Domain(None)
 
     @cached_property
     def grid(self) -> Any:
         """The first member's `Mesh`, or its `Grid` if it has a projection or heights."""
-        if isinstance(self._mesh_sources, Mesh):
-            return self._mesh_sources
+        if self._stated_grid or isinstance(self._mesh_sources, Mesh):
+            return self._stated_grid or self._mesh_sources
         if self._mesh_sources or self._is_on_a_mesh():
             return Mesh.read(*self._mesh_sources or (), self.paths[0])
         with self._open(0) as member:
@@ -81,22 +86,38 @@ class MemberFiles:
 
     def _on(self, mesh: Mesh) -> "MemberFiles":
         """The same files, whose fields are read into this mesh's slots."""
-        bound = self._with_cells(mesh._cells, mesh._edges, 0)
+        bound = self._with_cells(Domain.of(mesh), mesh._edges)
         bound._mesh = mesh
         return bound
 
-    def _with_cells(self, cells: files.Cells, edges: Any, ground: int) -> "MemberFiles":
+    def _with_cells(self, domain: Domain, edges: Any) -> "MemberFiles":
         """The same files, which must have these cells, as must the mesh that they were given."""
         if not self._mesh_sources and not self._is_on_a_mesh():
             raise InvalidError(f"{self._label(0)} is not on a mesh, but the simulation is.")
+        cells, vertical = domain.cells, domain.vertical
+        assert cells is not None
         if self._mesh_sources:
             own = self.grid
             with labelled("The mesh of the member files"):
                 cells.check_degrees(own._layout.degrees)
+                cells.check_marks(own._marks)
+                cells.check_heights(own.heights)
             cells, edges = cells._replace(marks={**cells.marks, **own._marks}), own._edges or edges
+            if vertical and vertical.column and own.heights is not None:
+                vertical = replace(vertical, alias=vertical.alias or own._vertical.alias)
         bound = copy.copy(self)
-        bound._ensemble = Ensemble(cells, ground, edges)
+        count = len(vertical.values) if vertical and vertical.values is not None else 0
+        bound._ensemble = Ensemble(cells.degrees, count, None, edges)
+        bound._domain = replace(domain, cells=cells, vertical=vertical)
         return bound
+
+    def _ground(self) -> int | None:
+        """The lowest level of files on a mesh: by the state, or else by their own labels."""
+        stated = [self._domain.vertical, *([self.grid._vertical] if self._mesh_sources else [])]
+        if not (upwards := next((it.upwards for it in stated if it and it.upwards), 0)):
+            with self._open(0) as first:
+                upwards = file_levels.upwards_in(first.contents, first.cells)
+        return {1: 0, -1: -1}.get(upwards)
 
     def heights(self, table: Any) -> np.ndarray:
         """Each row's `height`, or else the height of its `pressure` in Pa in the first member."""
@@ -158,15 +179,17 @@ class MemberFiles:
             raise InvalidError(
                 f"There are {len(targets)} files, but the state has {dict(state.sizes)}."
             )
-        if files.PLACES_ATTRIBUTE in state.attrs or self._mesh_sources or self._is_on_a_mesh():
-            dimension, cells, ground = cells_of_state(state)
-            bound, periodic = self._with_cells(cells, None, ground), {dimension: False}
-            fixed = bound._fixed_faces(names, None)
+        units = places.stated_units({it: state[it].attrs for it in names}, "the state's is in")
+        if PLACES_ATTRIBUTE in state.attrs or self._mesh_sources or self._is_on_a_mesh():
+            bound = self._with_cells(states.on_a_mesh(state), None)
+            fixed, periodic = bound._fixed_faces(names, units), {state["latitude"].dims[0]: False}
+            assert bound._ensemble is not None
+            bound._ensemble.ground = bound._ground()
         else:
-            fixed = self._fixed_faces(names, _horizontal_grid(state))
-            _check_levels(state)
+            bound = self._within(states.on_a_grid(state))
+            fixed = bound._fixed_faces(names, units)
             wraps = periodic_axes(state, [state.sizes[it] for it in "yx"])
-            bound, periodic = self, dict(zip("yx", wraps, strict=True))
+            periodic = dict(zip("yx", wraps, strict=True))
         if locked := [it for it in targets if it.exists() and not os.access(it, os.W_OK)]:
             raise InvalidError(f"{locked[0]} is read-only. Give other paths in `to`.")
         discard_drafts(targets)
@@ -176,27 +199,46 @@ class MemberFiles:
             opener = functools.partial(_open_file, bound._ensemble)
             writing.write(fields, self.paths, drafts, labels, periodic, fixed, opener)
 
-    def _fixed_faces(self, names: Collection[str], grid: Grid | None) -> dict[str, np.ndarray]:
-        """Checks the files, and finds the faces of each staggered variable that must not change."""
-        faces: dict[str, FixedFaces] = {}
-        domain: Any = None
+    def _within(self, domain: Domain) -> "MemberFiles":
+        """The same files, which must be on this domain's grid."""
+        bound = copy.copy(self)
+        bound._domain = domain
+        return bound
+
+    def _checked_members(
+        self, names: Collection[str], units: dict[str, Any]
+    ) -> Generator[tuple[int, Any], None, None]:
+        """Opens each file in turn, once it is known to fit the first one and the domain."""
+        rules: Any = None
         for number in range(len(self.paths)):
             with self._open(number) as member:
-                (domain := domain or self._domain(member, grid)).check(member)
-                if number == 0:
-                    staggered = filter(member.staggered, names)
-                    faces = {name: FixedFaces(member.unmarked(name)) for name in staggered}
-                for name in faces if number else ():
-                    faces[name].add(member.unmarked(name))
+                if rules is None and self._ensemble:
+                    rules = places.OnAMesh(member, self._domain, bool(self._mesh_sources))
+                (rules := rules or places.OnAGrid(member, self._domain)).check(member, names)
+                places.check_units(member, names, units)
+                yield number, member
+
+    def _fixed_faces(self, names: Collection[str], units: dict[str, Any]) -> dict[str, np.ndarray]:
+        """Checks the files, and finds the faces of each staggered variable that must not change."""
+        faces: dict[str, FixedFaces] = {}
+        with contextlib.closing(self._checked_members(names, units)) as members:
+            for number, member in members:
+                with labelled(self._label(number)):
+                    if number == 0:
+                        staggered = filter(member.staggered, names)
+                        faces = {name: FixedFaces(member.unmarked(name)) for name in staggered}
+                    for name in faces if number else ():
+                        faces[name].add(member.unmarked(name))
         return {name: it.found() for name, it in faces.items()}
 
-    def fields(self, state: Mapping[str, str], missing: Collection[str]) -> dict[str, Any]:
+    def fields(
+        self, state: Mapping[str, str], missing: Collection[str], attributes: Mapping[str, Any]
+    ) -> dict[str, Any]:
         """The fields of a model's `state` that the files have. Those in `missing` may have NaN.
 
         Each file is read once and checked, and its values wait in a temporary file.
         """
         with self._open(0) as first:
-            domain = self._domain(first, None)
             shape = self._mesh._grid.shape if self._mesh else tuple(first.sizes.values())
             names = [it for it in state if first.has(it) or vectors.size_of(state[it])]
         cell_bytes = sum(vectors.numpy_type(state[name]).itemsize for name in names)
@@ -208,11 +250,14 @@ class MemberFiles:
                 )
             fields[name] = SpooledField(tiling, len(self.paths), vectors.item_of(state[name]))
 
+        digests: dict[str, dict[int, bytes]] = {name: {} for name in names}
+
         def read() -> Generator[tuple[int, Variable], None, None]:
-            for number in range(len(self.paths)):
-                with self._open(number) as member:
-                    domain.check(member)
-                    yield from ((number, member.variable(name)) for name in names)
+            units = places.stated_units(attributes, "the model declares")
+            with contextlib.closing(self._checked_members(names, units)) as members:
+                for number, member in members:
+                    with labelled(self._label(number)):
+                        yield from ((number, member.variable(name)) for name in names)
 
         def keep(job: tuple[int, Variable]) -> None:
             number, name = job[0], job[1].name
@@ -220,7 +265,9 @@ class MemberFiles:
                 values = self._arranged(_checked(name, job[1].centred(), name in missing))
                 if vectors.size_of(state[name]):
                     fields[name].write(number, values)
-                elif number == 0:
+                    return
+                digests[name][number] = spooled_digest(values.astype(vectors.item_of(state[name])))
+                if number == 0:
                     fields[name] = values
 
         # Only this thread uses NetCDF's library. Each other one holds a few copies of a variable.
@@ -228,18 +275,25 @@ class MemberFiles:
         threads = min(max(held // 4, 1), drafting.MAX_THREADS)
         with contextlib.closing(read()) as variables:
             deque(bounded_map(keep, variables, threads), 0)
+        for name, own in digests.items():
+            if other := min((n for n in own if own[n] != own[0]), default=None):
+                raise InvalidError(
+                    f"{self._label(other)}: its {name} is not the first member's, but the model "
+                    f"has one value for all. Declare it as a vector of {len(self.paths)}, or give it "
+                    "another name and a default."
+                )
         return fields
 
     def fields_of_member(
-        self, state: Mapping[str, str], missing: Collection[str]
+        self, state: Mapping[str, str], missing: Collection[str], attributes: Mapping[str, Any]
     ) -> dict[str, Any]:
         """The vector fields of a model's `state`, from the only file."""
         if len(self.paths) > 1:
             raise InvalidError(f"One member has one file, and not {len(self.paths)}.")
+        names = [name for name in state if vectors.size_of(state[name])]
+        units = places.stated_units(attributes, "the model declares")
+        deque(self._checked_members(names, units), 0)
         with self._open(0) as member:
-            names = [name for name in state if vectors.size_of(state[name])]
-            if isinstance(member, MeshMember):
-                member.check()
             return {
                 name: self._arranged(_checked(name, member.centred(name), name in missing))
                 for name in names
@@ -248,15 +302,12 @@ class MemberFiles:
     def _arranged(self, values: np.ndarray) -> np.ndarray:
         return self._mesh._layout.in_slots(values) if self._mesh else values
 
-    def check(self, grid: Grid | None) -> None:
-        """Raises unless all the files have one time, spacing and place, which is that of `grid`."""
-        domain: Any = None
-        for number in range(len(self.paths)):
-            with self._open(number) as member:
-                (domain := domain or self._domain(member, grid)).check(member)
-
-    def _domain(self, first: Any, grid: Grid | None) -> Domain | MeshDomain:
-        return MeshDomain(first) if self._ensemble else Domain(first, grid)
+    def check(self, domain: Domain) -> None:
+        """Raises unless all the files have one time, spacing and place, which is the domain's."""
+        deque(self._within(domain)._checked_members((), {}), 0)
+        if not self._stated_grid:
+            with self._open(0) as first:
+                places.check_heights(first, domain)
 
     def __repr__(self) -> str:
         return f"<MemberFiles: {len(self.paths)}, from {self.paths[0]}>"
@@ -291,39 +342,7 @@ def _open_file(ensemble: Ensemble | None, path: Path, mode: str) -> Member:
 
 
 def _has_a_mesh(file: Any) -> bool:
-    return wrf.DIMENSIONS[-1] not in file.dimensions and files.is_of_a_mesh(files.Contents(file))
-
-
-def _horizontal_grid(state: Any) -> Grid:
-    """Where a state's columns are, by the coordinates that its simulation gave it."""
-    if not {"y", "x"} <= state.sizes.keys():
-        raise InvalidError(f"The state needs the dimensions y and x, but has {dict(state.sizes)}.")
-    for axis in state.indexes.keys() & {"y", "x"}:
-        steps = np.diff(state[axis])
-        if (steps * state[axis].attrs.get("spacing", steps[:1]) <= 0).any():
-            raise InvalidError(f"The state's {axis} is not in its grid's order. Sort it back.")
-    coordinates = {
-        name: {"values": state[name].values, "attributes": state[name].attrs}
-        for name in ("y", "x", "crs")
-        if name in state.variables
-    }
-    return Grid.from_metadata([state.sizes[it] for it in "yx"], [False, False], coordinates)
-
-
-def _check_levels(state: Any) -> None:
-    """Raises unless a state's levels are in its grid's order, which in the files is upwards."""
-    if "z" not in state.indexes:
-        return
-    z = state["z"]
-    steps, units = np.diff(z), z.attrs.get("units", "1")
-    # Levels with no known meaning, such as eta, may rise or fall.
-    upwards: Any = 1 if conversion(units, "m") else z.encoding.get(DIRECTION_KEY, steps[:1])
-    upwards = -1 if points_down(z) or conversion(units, "Pa") else upwards
-    if (steps * z.attrs.get("spacing", upwards) <= 0).any():
-        raise InvalidError(
-            "The state's levels are not in the order of the files, from the ground up. Sort them "
-            'back, or give `state.drop_vars("z")` to write them as they come.'
-        )
+    return wrf.DIMENSIONS[-1] not in file.dimensions and is_of_a_mesh(Contents(file))
 
 
 def _checked(name: str, values: np.ndarray, may_be_missing: bool) -> np.ndarray:

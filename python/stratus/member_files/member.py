@@ -40,8 +40,8 @@ class Member:
 
     #: The length of each axis of a field.
     sizes: dict[str, int]
-    #: The level with which a field of the surface is analysed.
-    ground = 0
+    #: The level with which a field of the surface is analysed, if that is known.
+    ground: int | None = 0
 
     def __init__(self, file: Any) -> None:
         self.file, self.changes = file, Changes()

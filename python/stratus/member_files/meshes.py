@@ -9,29 +9,34 @@ from typing import Any
 
 import numpy as np
 
-from stratus.errors import InvalidError
 from stratus.member_files import storing
 from stratus.member_files.member import Member, Variable
-from stratus.mesh import files, sphere
+from stratus.mesh import files
+from stratus.mesh.centres import dimension_of, marks_of
+from stratus.mesh.contents import Contents
 from stratus.mesh.edges import Edges, EdgeWinds
-from stratus.units import conversion
+from stratus.placing import quantities
 
 #: The names of the wind across edges, and of the eastward and the northward wind at the centres.
 WINDS = [("u", "uReconstructZonal", "uReconstructMeridional"), ("vn", "u", "v"), ("VN", "U", "V")]
 WINDS += [("vn", "U", "V"), ("VN", "u", "v")]
-_TIMES = ("xtime", "time", "Time")
+#: Where files have their time, unless the labels of another variable say that it is that.
+_TIMES = ("time", "Time", "step")
 
 
 class Ensemble:
     """What all the files of an ensemble on a mesh share. `edges` are from the mesh's own files."""
 
-    def __init__(self, cells: files.Cells, ground: int, edges: Edges | None) -> None:
-        self.cells, self.ground, self._edges = cells, ground, edges
+    def __init__(
+        self, degrees: np.ndarray, level_count: int, ground: int | None, edges: Edges | None
+    ) -> None:
+        self.degrees, self.level_count, self.ground = degrees, level_count, ground
+        self._edges = edges
         self._last: tuple[Edges, EdgeWinds] | None = None
 
-    def edge_winds(self, contents: files.Contents, name: str, count: int) -> EdgeWinds:
+    def edge_winds(self, contents: Contents, name: str, count: int) -> EdgeWinds:
         """Those for a file whose variable `name` has this many edges."""
-        edges = files.edges_of(contents, self.cells.degrees) or self._edges
+        edges = files.edges_of(contents, self.degrees) or self._edges
         if edges is None:
             raise ValueError(
                 f"its {name} lies on edges, but it does not say which cells they lie between. "
@@ -42,7 +47,7 @@ class Ensemble:
                 f"its {name} has {count:,} edges, but the mesh has {len(edges.cells):,}"
             )
         if self._last is None or not all(map(_is_equal, self._last[0], edges)):
-            self._last = edges, EdgeWinds(edges, self.cells.degrees)
+            self._last = edges, EdgeWinds(edges, self.degrees)
         return self._last[1]
 
 
@@ -51,37 +56,35 @@ def _is_equal(one: Any, other: Any) -> bool:
 
 
 class MeshMember(Member):
-    """It is checked against the ensemble's cells by `check`, and not when it is opened."""
+    """It is checked against the ensemble's cells by `places.OnAMesh`, and not when it is opened."""
 
     def __init__(self, file: Any, ensemble: Ensemble) -> None:
         super().__init__(file)
-        self._contents, self._ensemble, self.ground = (
-            files.Contents(file),
-            ensemble,
-            ensemble.ground,
-        )
-        sizes = self._contents.sizes
+        self.contents, self._ensemble, self.ground = Contents(file), ensemble, ensemble.ground
+        sizes = self.contents.sizes
         for name in (it for it in sizes if it.lower() == "time" and sizes[it] != 1):
             raise ValueError(f"it has {sizes[name]} times, and must have one")
-        self._cells = files.dimension_of(self._contents, len(ensemble.cells.degrees))
-        levels = {"levels": ensemble.cells.level_count} if ensemble.cells.level_count else {}
-        self.sizes = levels | {"cells": sizes[self._cells]}
+        #: The dimension of the cells.
+        self.cells = dimension_of(self.contents, len(ensemble.degrees))
+        levels = {"levels": ensemble.level_count} if ensemble.level_count else {}
+        self.sizes = levels | {"cells": sizes[self.cells]}
         #: The analyses of winds at the centres that the file has no variables for.
         self._unstored: dict[str, np.ndarray] = {}
 
-    def check(self) -> None:
-        """Raises `ValueError` unless its cells and levels are the mesh's."""
-        self._ensemble.cells.check(self._contents)
-
     def identity(self) -> dict[str, Any]:
         """What all the members of an ensemble must share."""
-        time = next((self.file[it] for it in _TIMES if it in self.file.variables), None)
-        when: Any = None if time is None else np.asarray(time[...]).ravel()
-        if when is not None and when.dtype.kind in "SUO":
-            when = b"".join(when.astype("S")).decode().strip()
-        elif when is not None:
-            when = f"{when.tolist()} {getattr(time, 'units', '')}".strip()
-        return {"time": when} | files.marks_of(self._contents)
+        stated = {name: self.contents.attributes_of(name) for name in self.contents}
+        valid = quantities.valid_time(stated)
+        times = [self.file[it] for it in ([valid] if valid else _TIMES) if it in stated]
+        when = " + ".join(quantities.instant(it[...], getattr(it, "units", None)) for it in times)
+        return {"time": when or None} | marks_of(self.contents)
+
+    def level_dimension(self, name: str) -> str | None:
+        """That of a field's levels or their faces. A wind that is fitted has that of its edges."""
+        if name in self.file.variables:
+            return next(iter(self._dimensions(name)[:-1]), None)
+        own = self.contents.dimensions(winds[0]) if (winds := self._winds_with([name])) else []
+        return own[self._is_transposed(winds[0])] if winds and len(own) == 2 else None
 
     def has(self, name: str) -> bool:
         return super().has(name) or self._winds_with([name]) is not None
@@ -90,7 +93,7 @@ class MeshMember(Member):
         if name not in self.file.variables:
             return []
         own = self._dimensions(name)
-        return [0] if len(own) == 2 and self._contents.sizes[own[0]] > self.sizes["levels"] else []
+        return [0] if len(own) == 2 and self.contents.sizes[own[0]] > self.sizes["levels"] else []
 
     def variable(self, name: str) -> Variable:
         """Reads a variable. A wind that the file has only across edges is fitted to those."""
@@ -137,17 +140,17 @@ class MeshMember(Member):
     def _winds_with(self, names: Collection[str]) -> tuple[str, str, str] | None:
         """The names of the winds, if the file has them on edges, and `names` has a component."""
         for edges, *components in WINDS:
-            is_on_edges = edges in self._contents and self._cells not in self.file[edges].dimensions
+            is_on_edges = edges in self.contents and self.cells not in self.file[edges].dimensions
             if is_on_edges and any(it in names for it in components):
                 return edges, components[0], components[1]
         return None
 
     def _edge_winds(self, name: str, across: np.ndarray) -> EdgeWinds:
-        return self._ensemble.edge_winds(self._contents, name, across.shape[-1])
+        return self._ensemble.edge_winds(self.contents, name, across.shape[-1])
 
     def _across(self, name: str) -> np.ndarray:
         """The winds across edges, with a row for each level."""
-        own, values = self._contents.dimensions(name), storing.read(self.file[name]).squeeze()
+        own, values = self.contents.dimensions(name), storing.read(self.file[name]).squeeze()
         values = np.atleast_2d(values.T if self._is_transposed(name) else values)
         if len(own) > 2 or len(values) != self.sizes.get("levels", 1):
             raise ValueError(f"{name} has the dimensions {own}, which are not the mesh's")
@@ -155,23 +158,23 @@ class MeshMember(Member):
 
     def _is_transposed(self, name: str) -> bool:
         """Whether a variable has its levels last, as MPAS's do."""
-        own = self._contents.dimensions(name)
-        return len(own) == 2 and own[0] in (self._cells, "nEdges")
+        own = self.contents.dimensions(name)
+        return len(own) == 2 and own[0] in (self.cells, "nEdges")
 
     def _dimensions(self, name: str) -> list[str]:
         """A field's dimensions, with that of its cells last."""
         if name not in self.file.variables:
             raise ValueError(f"it has no variable {name}")
-        own = self._contents.dimensions(name)
-        others, count = [it for it in own if it != self._cells], self.sizes.get("levels", -2)
-        if self._cells not in own:
+        own = self.contents.dimensions(name)
+        others, count = [it for it in own if it != self.cells], self.sizes.get("levels", -2)
+        if self.cells not in own:
             pair = next((it[1:] for it in WINDS if it[0] == name), None)
             advice = f". Analyse {' and '.join(pair)}, and the edges follow" if pair else ""
             raise ValueError(f"{name} does not lie along the cells, but along {own}{advice}")
-        if others[1:] or any(self._contents.sizes[it] not in (count, count + 1) for it in others):
-            sizes = {it: self._contents.sizes[it] for it in own}
+        if others[1:] or any(self.contents.sizes[it] not in (count, count + 1) for it in others):
+            sizes = {it: self.contents.sizes[it] for it in own}
             raise ValueError(f"{name} has the dimensions {sizes}, but the mesh has {self.sizes}")
-        return [*others, self._cells]
+        return [*others, self.cells]
 
     def _values(self, name: str) -> np.ndarray:
         self._dimensions(name)
@@ -182,41 +185,14 @@ class MeshMember(Member):
         return np.ascontiguousarray(values.T) if self._is_transposed(name) else values
 
     def _centred_dimensions(self, name: str) -> list[str]:
-        sizes, own = self._contents.sizes, self.file[name].dimensions
+        sizes, own = self.contents.sizes, self.file[name].dimensions
         count = self.sizes.get("levels")
         levels = next((it for it in ("nVertLevels", *sizes) if sizes.get(it) == count), "levels")
         if count and levels not in sizes:
             self.file.createDimension(levels, sizes.setdefault(levels, count))
 
         def centred(dimension: str) -> str:
-            is_level = count and dimension != self._cells and sizes[dimension] in (count, count + 1)
-            return dimension if sizes[dimension] == 1 else levels if is_level else self._cells
+            is_level = count and dimension != self.cells and sizes[dimension] in (count, count + 1)
+            return dimension if sizes[dimension] == 1 else levels if is_level else self.cells
 
         return list(map(centred, own))
-
-
-def cells_of_state(state: Any) -> tuple[str, files.Cells, int]:
-    """A state's dimension of cells, what files must agree with, and its lowest level."""
-    if "latitude" not in state.coords or "longitude" not in state.coords:
-        raise InvalidError(
-            "The files are on a mesh, so the state needs its `latitude` and `longitude` along "
-            f"its cells. It has {dict(state.sizes)}."
-        )
-    degrees = sphere.rounded(state["latitude"].values.ravel(), state["longitude"].values.ravel())
-    if state.attrs.get(files.PLACES_ATTRIBUTE, digest := sphere.digest_of(degrees)) != digest:
-        raise InvalidError(
-            "The state's cells have been cut or put in another order. Give all of it."
-        )
-    (dimension,), count = state["latitude"].dims, state.sizes.get("z", 0)
-    units = state["z"].attrs.get("units", "1") if count else "1"
-    if count and units == "1" and (np.diff(state["z"]) <= 0).any():
-        raise InvalidError("The state's levels are not in the order of the files. Sort them back.")
-    levels = None if units == "1" else state["z"].values
-    if "height" in state and "z" in state["height"].dims:
-        first, last = state["height"].isel({dimension: 0, "z": [0, -1]}).values
-    elif levels is not None:
-        first, last = levels[[0, -1]] * (-1 if conversion(units, "Pa") else 1)
-    else:
-        # MPAS counts its levels upwards, and ICON downwards.
-        first, last = (0, 1) if dimension == "nCells" else (1, 0)
-    return dimension, files.Cells(degrees, {}, 0.0, count, levels), 0 if first < last else -1

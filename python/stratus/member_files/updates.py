@@ -45,10 +45,15 @@ def updated(
     analysis: np.ndarray,
     is_fixed: np.ndarray | None,
     periodic: Sequence[bool],
-    ground: int,
+    ground: int | None,
 ) -> tuple[Variable, np.ndarray] | None:
     """The variable with the analysis, and which of its values that changes, if any."""
     # A field of the surface is analysed with the lowest level.
+    if old.values.ndim < analysis.ndim and ground is None:
+        raise ValueError(
+            f"{old.name} is written from the lowest level, but nothing says which that is. Give "
+            "the files' coordinate of levels the attribute `positive`"
+        )
     new = analysis[ground] if old.values.ndim < analysis.ndim else analysis
     centres = None
     if old.staggered and old.analysis is None and old.mark and old.mark == _mark(new, old.values):

@@ -89,11 +89,14 @@ class Member(member.Member):
             raise ValueError(f"{name} has the shape {values.shape}, and not {tuple(shape)}")
         return values.reshape(shape)
 
+    def heights(self) -> np.ndarray:
+        """Each cell's height above sea level."""
+        return (self.centred("PH") + self.centred("PHB")) / GRAVITY
+
     def grid(self) -> Grid | None:
         """Where the cells are, if the file says."""
-        shape, heights = tuple(self.sizes.values()), None
-        if {"PH", "PHB"} <= self.file.variables.keys():
-            heights = (self.centred("PH") + self.centred("PHB")) / GRAVITY
+        shape = tuple(self.sizes.values())
+        heights = self.heights() if self.has("PH") and self.has("PHB") else None
         if not hasattr(self.file, "DX"):
             return None if heights is None else Grid(shape, levels=heights)
         spacing = (1.0, float(self.file.DY), float(self.file.DX))[-len(shape) :]

@@ -2,7 +2,10 @@
 
     sphere, layout     a mesh's centres and their slots; `crates/native/src/mesh` has the geometry
     definition         `Mesh`, and the grid of slots that stands for it
-    files, edges       the layouts of MPAS, ICON and UGRID; winds on the edges between cells
+    contents, files    a NetCDF file or a Dataset; the mesh that some of those give
+    centres, cells     where a file's cells are; whether they are a mesh's
+    file_levels        a file's levels and heights
+    edges              winds on the edges between cells
     rows, patches      where observations lie; where slots lie, for a trigger that reads none
     ugrid, raster      the cells as polygons, and as the pixels of a map
 

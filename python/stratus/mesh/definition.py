@@ -1,7 +1,9 @@
 """`Mesh`, which users see, and `SlotGrid`, which stands for it in the rest of the client."""
 
 import copy
+import json
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
@@ -10,10 +12,12 @@ from numpy.typing import ArrayLike, NDArray
 from stratus.cached import cached_property
 from stratus.errors import InvalidError
 from stratus.grid import Grid
-from stratus.mesh import files, rows, sphere
+from stratus.mesh import file_levels, files, rows, sphere
+from stratus.mesh.cells import Cells
 from stratus.mesh.edges import Edges
 from stratus.mesh.layout import Layout
 from stratus.mesh.patches import Patches
+from stratus.placing.vertical import UPWARDS_KEY, Vertical
 from stratus.units import in_units
 
 if TYPE_CHECKING:
@@ -21,6 +25,9 @@ if TYPE_CHECKING:
 
 #: The scalar coordinate in a simulation's metadata whose attributes describe its mesh.
 METADATA_KEY = "stratus_mesh"
+#: Its attributes that do not say where the cells are, and that a mesh may lack.
+_KEPT = ("rows", "marks", "alias", "upwards")
+_TAKEN = ("", "z", "y", "x", "member", "latitude", "longitude")
 _LEVEL_NUMBER = {"standard_name": "model_level_number", "units": "1"}
 
 
@@ -36,6 +43,9 @@ class Mesh:
         dimension: What Datasets call the dimension of the cells.
         radius: That of the sphere, in metres.
     """
+
+    _upwards: int
+    _alias: list[Any]
 
     def __init__(
         self,
@@ -57,14 +67,21 @@ class Mesh:
         The centres, the levels and the edges each come from the first source that has them.
         """
         found = files.read(sources)
+        levels, is_by_column = found.levels, found.heights is not None
         mesh = cls(
             *found.degrees.T,
-            levels=found.levels,
-            vertical=found.vertical,
-            dimension=found.dimension,
+            levels=found.heights if is_by_column else levels and levels.values,
+            vertical=None if is_by_column or not levels else levels.vertical,
+            dimension="cell" if found.dimension in _TAKEN else found.dimension,
             radius=found.radius,
         )
         mesh._edges, mesh._marks = found.edges, found.marks
+        if levels and not is_by_column:
+            mesh._upwards = levels.upwards
+        elif levels and levels.has_coordinate and len(levels.values) == mesh.shape[0]:
+            is_own = (levels.vertical or {}).get("standard_name") == "model_level_number"
+            if not (is_own and levels.values[0] == 0):
+                mesh._alias = [levels.values.tolist(), levels.vertical or file_levels.ALTITUDE]
         return mesh
 
     @classmethod
@@ -72,30 +89,36 @@ class Mesh:
         """The mesh of a simulation whose metadata has these coordinates."""
         mesh, stated = cls.__new__(cls), coordinates[METADATA_KEY]["attributes"]
         mesh._set_up(layout, stated["dimension"], stated["radius"])
-        mesh._adopt(stated)
         if heights is not None or "z" not in coordinates:
             mesh._set_levels(heights, None)
         else:
             z = coordinates["z"]
-            mesh._set_levels(z["values"], files.vertical_of(z["attributes"]))
+            mesh._set_levels(z["values"], file_levels.vertical_of(z["attributes"]))
+        mesh._adopt(stated)
         return mesh
 
     def _set_up(self, layout: Layout, dimension: str, radius: float) -> None:
-        if not isinstance(dimension, str) or dimension in ("", "z", "latitude", "longitude"):
+        if not isinstance(dimension, str) or dimension in _TAKEN:
             raise InvalidError(f"The dimension of a mesh's cells cannot be called {dimension!r}.")
         if not 0 < radius < np.inf:
             raise InvalidError(f"A mesh's `radius` is that of its sphere in metres, not {radius}.")
         self._layout, self.dimension, self.radius = layout, dimension, float(radius)
-        #: What its files said of its edges and of its identity. A simulation keeps neither.
+        #: What its files said of its edges, which a simulation does not keep, and of its identity.
         self._edges: Edges | None = None
         self._marks: dict[str, str] = {}
         #: Whether a row is kept in its nearest cell's slot. In a simulation of storage format 11,
         #: and in its forks, the stored rows and models have it at its triangle's nearest corner.
         self._at_nearest = True
+        #: What a simulation has of all that, which never changes.
+        self._kept: dict[str, Any] | None = None
 
     def _adopt(self, stated: Mapping[str, Any]) -> None:
         """Takes what a simulation keeps of its mesh, besides where the cells are."""
         self._at_nearest = stated.get("rows") == "nearest"
+        self._marks = json.loads(stated.get("marks", "{}")) | self._marks
+        self._alias = json.loads(stated.get("alias", "null")) or self._alias
+        self._upwards = stated.get("upwards") or self._upwards
+        self._kept = {key: stated[key] for key in _KEPT if key in stated}
 
     def _copy(self) -> Self:
         changed = copy.copy(self)
@@ -108,6 +131,8 @@ class Mesh:
         self.heights: NDArray[np.float64] | None = None
         #: The coordinate of each level, if all columns have the same.
         self.levels: tuple[float, ...] | None = None
+        #: Which way is up by its files, and their coordinate if z only counts the levels.
+        self._upwards, self._alias = 0, []
         self.vertical = dict(vertical) if vertical and levels is not None else None
         if np.ndim(levels) == 2:  # type: ignore[arg-type]
             if vertical:
@@ -135,6 +160,7 @@ class Mesh:
         """The same cells with other levels, or with none."""
         changed = self._copy()
         changed._set_levels(levels, vertical)
+        changed._kept = None
         return changed
 
     def contains(self, latitude: ArrayLike, longitude: ArrayLike) -> NDArray[np.bool_]:
@@ -184,17 +210,32 @@ class Mesh:
         return Patches.of(self._layout, self.heights)
 
     @property
-    def _cells(self) -> files.Cells:
+    def _cells(self) -> Cells:
         """What files and Datasets on this mesh must agree with."""
-        is_numbered = not self.levels or self.vertical == files.LEVEL_NUMBERS
-        levels = self.heights if is_numbered else np.array(self.levels)
-        count, spacing = self.shape[0] * (len(self.shape) - 1), self._layout.spacings[0]
-        return files.Cells(self._layout.degrees, self._marks, spacing, count, levels)
+        return Cells(self._layout.degrees, self._marks, self._layout.spacings[0], self.heights)
+
+    @property
+    def _vertical(self) -> Vertical | None:
+        """The same for their levels."""
+        if len(self.shape) == 1:
+            return None
+        found = Vertical.of_grid(self._grid)
+        if (heights := self.heights) is not None:
+            found = found.by_column(lambda: heights[:, 0])
+            alias = Vertical.of_values(*self._alias) if self._alias else None
+            return replace(found, alias=alias, takes_any_numbers=not alias)
+        if not (self.vertical and self.levels):
+            return found
+        rising = 1 if self.levels[-1] > self.levels[0] else -1
+        stated = {UPWARDS_KEY: self._upwards * rising} if self._upwards else {}
+        # A simulation of storage format 11 has counted its files' numbers from 0.
+        is_renumbered = not self._at_nearest and self.vertical == file_levels.LEVEL_NUMBERS
+        return replace(found, meaning=self.vertical | stated, takes_any_numbers=is_renumbered)
 
     def _z(self) -> tuple[list[float], dict[str, str]]:
         """The values and the attributes of the coordinate `z`."""
         if self.levels:
-            return list(self.levels), self.vertical or files.ALTITUDE
+            return list(self.levels), self.vertical or file_levels.ALTITUDE
         return np.arange(float(self.shape[0])).tolist(), _LEVEL_NUMBER
 
     def _as_in(self, description: Mapping[str, Any]) -> Self | None:
@@ -208,22 +249,33 @@ class Mesh:
             return None
         if "z" in own and own["z"]["attributes"] != stored["z"]["attributes"]:
             return None
-        adopted = self._copy()
-        adopted._adopt(stored[METADATA_KEY]["attributes"])
-        return adopted
+        adopted, stated = self._copy(), stored[METADATA_KEY]["attributes"]
+        adopted._adopt(stated)
+        return (
+            adopted
+            if json.loads(stated.get("marks", "{}")).items() <= adopted._marks.items()
+            else None
+        )
 
     def _anew(self) -> Self:
         """This mesh for a new simulation, though it may have come from an old one."""
-        if self._at_nearest:
+        if self._kept is None and self._at_nearest:
             return self
         renewed = self._copy()
-        renewed._at_nearest = True
+        renewed._at_nearest, renewed._kept = True, None
         return renewed
 
     def _metadata(self) -> dict[str, Any]:
         """The coordinates that are stored with a simulation. Its hidden fields have the rest."""
-        coordinates = self._places()
-        coordinates[METADATA_KEY]["attributes"] |= {"rows": "nearest"} if self._at_nearest else {}
+        coordinates, vertical = self._places(), self._vertical
+        own = {
+            "rows": self._at_nearest and "nearest",
+            "marks": self._marks and json.dumps(self._marks, sort_keys=True),
+            "alias": self._alias and json.dumps(self._alias),
+            "upwards": vertical and vertical.upwards,
+        }
+        kept = {key: it for key, it in own.items() if it} if self._kept is None else self._kept
+        coordinates[METADATA_KEY]["attributes"] |= kept
         return coordinates
 
     def _places(self) -> dict[str, Any]:

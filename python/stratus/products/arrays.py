@@ -41,6 +41,8 @@ class Axis:
     step: int = 1
     #: Whether it comes from a user's array, whose coordinates need not be the grid's.
     is_given: bool = False
+    #: Whether each element is one cell. So is one that was selected, though it has no name.
+    is_cells: bool = False
 
 
 @dataclass(frozen=True)
@@ -51,7 +53,7 @@ class Array:
     axes: tuple[Axis, ...] = (Axis(),) * 4
     coordinates: Mapping[str, xr.Variable] = field(default_factory=dict)
     attributes: Mapping[str, Any] = field(default_factory=dict)
-    #: The height of each element in metres, or why that is not known.
+    #: The heights of its levels in metres, in every column of the grid, or why those are not known.
     heights: Term | str = "it has no levels"
 
     @property
@@ -107,12 +109,13 @@ class Array:
             old.start + positions[0] * old.step,
             old.step * step,
             old.is_given,
+            old.is_cells,
         )
         chosen = {old.name: positions[0] if is_single else np.array(positions)}
         spread = step if isinstance(positions, range) else None
         along = {k: _spread(v.isel(chosen), spread) for k, v in self._along(slot).items()}
         heights = self.heights
-        if isinstance(heights, Term):
+        if isinstance(heights, Term) and slot == Z:
             heights = terms.selected(heights, slot, positions)
         new, term = self.with_axis(slot, axis), terms.selected(self.term, slot, positions)
         return replace(new, term=term, coordinates={**new.coordinates, **along}, heights=heights)
@@ -135,13 +138,33 @@ class Array:
         if (length := old.length // factor) == 0:
             raise InvalidError(f"{old.name} has {old.length} cells, too few for a box of {factor}.")
         wraps = old.wraps and old.length % factor == 0
-        new = self.with_axis(slot, replace(old, length=length, wraps=wraps, step=old.step * factor))
+        boxes = replace(old, length=length, wraps=wraps, step=old.step * factor, is_cells=False)
+        new = self.with_axis(slot, boxes)
         along = {}
         for name, it in self._along(slot).items():
             if it.dtype.kind in "iuf":
                 means = it.coarsen({old.name: factor}, np.mean, boundary="trim", keep_attrs=True)
                 along[name] = _spread(means, factor)
         return replace(new, coordinates={**new.coordinates, **along})
+
+    def own_heights(self) -> Term:
+        """The height of each element. Raises if that is not known."""
+        heights = self.heights
+        for slot in Y, X:
+            if isinstance(heights, str) or not _varies(heights, slot):
+                continue
+            axis, whole = (
+                self.axes[slot],
+                max(len(it.picks[slot]) for it in terms.leaves([heights])),
+            )
+            if axis.is_cells and not (axis.is_given and axis.length < whole):
+                cells = range(axis.start, axis.start + axis.length * axis.step, axis.step)
+                heights = terms.selected(heights, slot, cells)
+            else:
+                heights = "they vary by column, and its values are not those of single columns"
+        if isinstance(heights, str):
+            raise InvalidError(f"This product has no heights, because {heights}.")
+        return heights
 
     def _along(self, slot: int) -> dict[str, xr.Variable]:
         return {k: v for k, v in self.coordinates.items() if self.axes[slot].name in v.dims}
@@ -157,7 +180,8 @@ def applied(name: str, operands: Sequence[Array]) -> Array:
             is_replaced = not variable.dims and key in [axis.name for axis in axes]
             if not is_replaced and {*variable.dims} <= {axis.name for axis in axes}:
                 coordinates.setdefault(key, variable)
-    heights = next((it.heights for it in ranked if it.axes[Z].name), ranked[0].heights)
+    on_levels = [it.heights for it in ranked if it.axes[Z].name] or [it.heights for it in ranked]
+    heights = next((it for it in on_levels if isinstance(it, Term)), on_levels[0])
     attributes = operands[_KEEP_ATTRIBUTES[name]].attributes if name in _KEEP_ATTRIBUTES else {}
     term = terms.applied(name, *(it.term for it in operands))
     return Array(term, axes, coordinates, attributes, heights)
@@ -167,7 +191,10 @@ def _common_axis(arrays: Sequence[Array], slot: int) -> Axis:
     first, *others = [it for it in arrays if it.axes[slot].name] or arrays[:1]
     axis = first.axes[slot]
     if not axis.name:
-        return max((it.axes[slot] for it in arrays), key=lambda it: it.start)
+        single = [it.axes[slot] for it in arrays]
+        cells = {it.start for it in single if it.is_cells}
+        furthest = max(single, key=lambda it: it.start)
+        return replace(furthest, is_cells=cells == {furthest.start})
     for other in others:
         own = other.axes[slot]
         if (own.name, own.length) != (axis.name, axis.length):

@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from numbers import Integral, Real
-from typing import Any, Literal
+from typing import Any, Literal, NoReturn
 
 import numpy as np
 
@@ -36,7 +36,7 @@ class Expression:
     A reduction leaves out missing values, and is missing if no value is left.
     """
 
-    # xarray then leaves `array + expression` to this class.
+    # NumPy then leaves `array + expression` to this class.
     __array_priority__ = 100
 
     def __init__(self, operation: str, /, *operands: "Expression", **options: Any) -> None:
@@ -48,6 +48,13 @@ class Expression:
 
     def __bool__(self) -> bool:
         raise InvalidError("A product has no value yet. Use `&`, `|`, `~` and `where`.")
+
+    def __array__(self, *_: Any, **options: Any) -> NoReturn:
+        # xarray and masked arrays never leave an operator to the operand on their right.
+        raise InvalidError(
+            "A product has no values yet. If a DataArray or a masked array is on the left of an "
+            "operator, put the product there, or write `np.subtract(array, product)` and the like."
+        )
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
         from stratus.products.terms import OPERATIONS

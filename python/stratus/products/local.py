@@ -10,7 +10,7 @@ from stratus import binary
 from stratus.client.coordinates import axis_of, periodic_axes
 from stratus.errors import Error, InvalidError
 from stratus.grid import AXES
-from stratus.mesh.files import PLACES_ATTRIBUTE
+from stratus.mesh.contents import PLACES_ATTRIBUTE
 from stratus.products.on_mesh import MeshSource, recipe_for
 from stratus.products.sources import Source
 

@@ -12,10 +12,12 @@ from typing import Any, Self
 import numpy as np
 import xarray as xr
 
+from stratus.cached import cached_property
 from stratus.errors import InvalidError
-from stratus.mesh import files, sphere
+from stratus.mesh.contents import PLACES_ATTRIBUTE, RADIUS_ATTRIBUTE
 from stratus.mesh.definition import METADATA_KEY
 from stratus.mesh.layout import CELL_FIELD, HIDDEN_STATE
+from stratus.placing.domain import Domain
 from stratus.products import terms
 from stratus.products.arrays import Array, NoDimensionError
 from stratus.products.expression import Expression
@@ -78,22 +80,22 @@ class MeshSource(Source):
                 f"An array has the dimensions {dict(values.sizes)}, but the mesh has "
                 f"{len(self.slots):,} cells along {self.dimension}."
             )
+        values = self._placed(values) if isinstance(values, xr.DataArray) else values
         if self.dimension not in values.dims:
-            return super().given(values)
+            return self._array(values)
         labels = getattr(values, "coords", {})
-        if all(it in labels for it in _PLACES):
-            own, wanted = (
-                sphere.rounded(*(it[n].values for n in _PLACES)) for it in (labels, self.cells)
-            )
-            try:
-                files.Cells(wanted, {}).check_degrees(own)
-            except ValueError as error:
-                raise InvalidError(f"An array does not fit the state: {error}.") from None
         values = values.transpose(..., self.dimension)
         spread = np.zeros((*values.shape[:-1], *self.shape[1:]), values.dtype)
         spread[..., self.slots[:, 0], self.slots[:, 1]] = values.to_numpy()
         kept = {dim: labels[dim].variable for dim in values.dims[:-1] if dim in labels}
-        return super().given(xr.DataArray(spread, kept, (*values.dims[:-1], "y", "x")))
+        return self._array(xr.DataArray(spread, kept, (*values.dims[:-1], "y", "x")))
+
+    @cached_property
+    def _domain(self) -> Domain:
+        return Domain.of_state_on_a_mesh(self.cells)
+
+    def _placed(self, values: xr.DataArray) -> xr.DataArray:
+        return self._placed_on(self._domain, self._on_axes(values, 1), None)
 
     def without_empty_slots(self, array: Array) -> Array:
         """The same array, which is missing wherever there is no cell."""
@@ -126,7 +128,7 @@ class MeshRecipe(Recipe):
     def dataset(self, outputs: Any) -> xr.Dataset:
         mesh = self._mesh
         found = super().dataset(outputs).drop_vars(METADATA_KEY, errors="ignore")
-        stated = mesh.cells.attrs.keys() & {files.PLACES_ATTRIBUTE, files.RADIUS_ATTRIBUTE}
+        stated = mesh.cells.attrs.keys() & {PLACES_ATTRIBUTE, RADIUS_ATTRIBUTE}
         found.attrs |= {name: mesh.cells.attrs[name] for name in stated}
         for variable in found.variables.values():
             variable.attrs = {

@@ -13,7 +13,7 @@ from stratus.errors import InvalidError
 from stratus.products import arrays, reductions, terms
 from stratus.products.arrays import Array
 from stratus.products.expression import Expression
-from stratus.products.passes import Pass, Result
+from stratus.products.passes import MEMBER, Pass, Result
 from stratus.products.sources import Field, Source, Values
 
 #: Gives the state that `Expression.at` names, from its two arguments and the present state.
@@ -33,6 +33,7 @@ class Recipe:
         self._known: dict[tuple[int, int], Array] = {}
         self._numbers: dict[bytes, int] = {}
         self._passes: list[dict[str, Any]] = []
+        self._fields: set[Field] = set()
         #: The values that go with the recipe.
         self.arrays: list[np.ndarray] = []
         try:
@@ -43,7 +44,7 @@ class Recipe:
             raise InvalidError("The product's operations are nested too deeply.") from None
         given = [{"shape": it.shape, "dtype": it.dtype.str[1:]} for it in self.arrays]
         #: As nodes take it. Each output also has its `name`, `dimensions`, `shape` and `dtype`.
-        self.json = {
+        self.json: dict[str, Any] = {
             "shape": source.shape,
             "arrays": given,
             "passes": self._passes,
@@ -55,6 +56,12 @@ class Recipe:
     def output_bytes(self) -> int:
         """The size of all the outputs."""
         return sum(dtype.itemsize * math.prod(shape) for dtype, shape in self._types)
+
+    def members_read(self, source: Source) -> dict[str, int | None]:
+        """The number of members of each field that it reads of a commit, or `None` for a scalar."""
+        names = sorted(it.name for it in self._fields if it.commit == source.commit)
+        axes = {name: Source.field(source, name).axes[MEMBER] for name in names}
+        return {name: axis.length if axis.name else None for name, axis in axes.items()}
 
     def body(self) -> bytes:
         """The body of the request: the JSON, and then a zero byte and the arrays' values."""
@@ -126,11 +133,10 @@ class Recipe:
         if isinstance(source, Result):
             place = {"offset": source.offset, "stride": source.stride}
             return {"pass": {"pass": self._number(source.of), **place}}
-        return (
-            {"field": source._asdict()}
-            if isinstance(source, Field)
-            else {"array": self._number(source)}
-        )
+        if isinstance(source, Field):
+            self._fields.add(source)
+            return {"field": source._asdict()}
+        return {"array": self._number(source)}
 
 
 #: The attributes of a state, or of the reference's result, that do not describe its products.
@@ -157,11 +163,9 @@ def _changed(array: Array, operation: str, options: Mapping[str, Any]) -> Array:
             for dim, labels in options["labels"].items():
                 array = array.selected(dim, array.positions_of(dim, labels, options["method"]))
         case "heights":
-            if isinstance(array.heights, str):
-                raise InvalidError(f"This product has no heights, because {array.heights}.")
             attributes = {"standard_name": "altitude", "units": "m"}
             # Every member has the same heights.
-            array = replace(array.without_axis(3), term=array.heights, attributes=attributes)
+            array = replace(array.without_axis(3), term=array.own_heights(), attributes=attributes)
     return array
 
 

@@ -51,6 +51,7 @@ def reduced(
         array, found = _walk(array, walks, results, keeps_axes=radii is not None)
     count = found.pop() if term.may_be_missing else terms.number(size)
     if reduction == "count":
+        count = count if count.dtype == "f8" else terms.applied("float64", count)
         return replace(array, term=count, attributes={})
     if reduction == "mean":
         return replace(array, term=terms.applied("divide", found[0], count))

@@ -1,5 +1,6 @@
 """The values that a product starts from: the fields of a state, and arrays that its user gives."""
 
+import contextlib
 import hashlib
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field, replace
@@ -8,9 +9,14 @@ from typing import Any, NamedTuple
 import numpy as np
 import xarray as xr
 
-from stratus.client.coordinates import points_down
+from stratus.cached import cached_property
+from stratus.client import grid_mappings
+from stratus.client.coordinates import axis_of, has_own_grid, points_down, with_places
+from stratus.client.described_grid import described_grid
 from stratus.errors import InvalidError
 from stratus.grid import AXES, heights_digest
+from stratus.placing import horizontal
+from stratus.placing.domain import Domain, placed
 from stratus.products import terms
 from stratus.products.arrays import Array, Axis
 from stratus.products.passes import MEMBER, Z
@@ -77,6 +83,99 @@ class Source:
 
     def given(self, values: Any) -> Array:
         """A user's array. A plain one lies along the grid's last dimensions."""
+        return self._array(self._placed(values) if isinstance(values, xr.DataArray) else values)
+
+    def check_is_at(self, other: "Source") -> None:
+        """Raises unless the cells of two states are in the same places."""
+        own, theirs = self._labels, other._labels
+        is_same = own.shape == theirs.shape and all(
+            own[a].variable.equals(theirs[b].variable)
+            for a, b in zip(own.dims, theirs.dims, strict=True)
+        )
+        if not is_same or (self._domain.grid and self._domain.grid.crs is None) != (
+            other._domain.grid and other._domain.grid.crs is None
+        ):
+            raise InvalidError("Its coordinates differ.")
+        other._placed(own.rename(dict(zip(own.dims, theirs.dims, strict=True))))
+        horizontal.check_same_places(self._domain.places, other._domain.places)
+
+    @cached_property
+    def _labels(self) -> xr.DataArray:
+        """An array of its grid's shape, with its coordinates."""
+        own = self.dataset.coords.variables.items()
+        zeros = np.broadcast_to(0, [self.dataset.sizes[dim] for dim in self.dims])
+        return xr.DataArray(zeros, {k: v for k, v in own if {*v.dims} <= {*self.dims}}, self.dims)
+
+    @cached_property
+    def _domain(self) -> Domain:
+        fields, shape, grid = {"the state": self._on_axes(self._labels)}, self._labels.shape, None
+        # A Dataset of the user's may be uneven. Its coordinates are then only compared as numbers.
+        with contextlib.suppress(InvalidError):
+            crs = grid_mappings.projection(self.dataset, fields)
+            grid = described_grid(
+                fields, shape, crs, self.commit is not None or has_own_grid(self.dataset)
+            )
+        places = None
+        if not (grid and grid.crs):
+            places = horizontal.sampled_places(fields.values(), self.dataset, shape)
+        heights = self.dataset.get("height")
+        column = (
+            None if heights is None else lambda: heights.transpose(*self.dims)[:, :1, :1].values
+        )
+        return Domain.of(grid, shape, places, column)
+
+    def _on_axes(self, values: xr.DataArray, count: int = 3) -> xr.DataArray:
+        """An array whose dimensions along the first `count` of z, y and x have those names.
+
+        A dimension that the state lacks is one of members, unless its labels make it a whole axis.
+        """
+        names = {}
+        for axis, dim in zip(AXES[-len(self.dims) :], self.dims, strict=True):
+            whole = (it for it, n in values.sizes.items() if n == self.dataset.sizes[dim])
+            labelled = (it for it in whole if it not in self.dims and axis_of(values, it) == axis)
+            own = dim if dim in values.dims else next(labelled, axis)
+            names |= {own: axis} if own != axis and axis in AXES[:count] else {}
+        stated = {
+            it: values[it].assign_attrs(original_name=it) for it in names if it in values.coords
+        }
+        others = [it for it in names.values() if it in values.coords]
+        return values.assign_coords(stated).drop_vars(others).rename(names)
+
+    def _placed(self, values: xr.DataArray) -> xr.DataArray:
+        """An array in the state's order. Raises if its labels put it elsewhere."""
+        axes = dict(zip(AXES[-len(self.dims) :], self.dims, strict=True))
+        moved, domain = self._on_axes(values), self._domain
+        crs = grid_mappings.projection(None, {"operand": moved})
+        if all(moved.sizes.get(axis, n) == n for axis, n in zip("yx", self.shape[1:], strict=True)):
+            # Where the state has no coordinate, the array goes by position.
+            unknown = [
+                it for it in axes if it in moved.dims and axes[it] not in self.dataset.coords
+            ]
+            moved = self._placed_on(domain, moved.drop_vars(unknown, errors="ignore"), crs)
+        else:
+            if crs and domain.grid and domain.grid.crs:
+                horizontal.check_projection("operand", crs, domain.grid)
+            moved = self._placed_on(Domain(domain.vertical), moved, None)
+        return moved.rename(
+            {axis: it for axis, it in axes.items() if axis != it and axis in moved.dims}
+        )
+
+    def _placed_on(self, domain: Domain, values: xr.DataArray, crs: Any) -> xr.DataArray:
+        """Some of the levels are compared later, with what they are combined with."""
+        (values,) = with_places({"operand": values}, None).values()
+        if values.sizes.get("z", self.shape[Z]) != self.shape[Z]:
+            if domain.vertical and "z" in values.coords:
+                domain.vertical.check_meaning("operand", values["z"])
+            domain = replace(domain, vertical=None)
+        values = placed("operand", values, domain, None, crs, is_flat=True)
+        # Those that fit the state's may have been in other units.
+        fitted = ["z"] * bool(domain.vertical) + ["y", "x"] * bool(domain.grid)
+        own = self._on_axes(self._labels)
+        return values.assign_coords(
+            {it: own[it].variable for it in fitted if it in values.indexes and it in own.indexes}
+        )
+
+    def _array(self, values: Any) -> Array:
         if isinstance(values, xr.DataArray | xr.Variable):
             labels = getattr(values, "coords", {})
             coordinates = {str(dim): labels[dim].variable for dim in values.dims if dim in labels}
@@ -105,7 +204,8 @@ class Source:
                     f"{tuple(self.dims)}, and one of members."
                 )
             wraps = slot != MEMBER and self.periodic[self.dims.index(dim)]
-            axes[slot] = Axis(str(dim), sizes[dim], wraps and sizes[dim] == self.shape[slot])
+            wraps = wraps and sizes[dim] == self.shape[slot]
+            axes[slot] = Axis(str(dim), sizes[dim], wraps, is_cells=True)
         labels = self.dataset.coords.variables.items()
         coordinates = {str(k): v for k, v in labels if {*v.dims} <= {*dims}}
         return Array(leaf(tuple(range(axis.length) for axis in axes)), tuple(axes), coordinates)

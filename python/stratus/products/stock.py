@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from stratus.errors import InvalidError
-from stratus.products.expression import Expression, field, operand
+from stratus.products.expression import Expression, apply, field, operand
 
 #: The constants of Greene and Clark (1972): kg of water in a cubic metre, from Z in mm^6 / m^3.
 _WATER_FACTOR, _WATER_EXPONENT = 3.44e-6, 4 / 7
@@ -30,7 +30,7 @@ def vil(reflectivity: Any = "dbz", cap: float | None = 56.0) -> Expression:
     with no value is missing. Values above `cap` dBZ count as `cap`, since they come from hail.
     """
     dbz, lower, upper = _named(reflectivity), {"z": slice(None, -1)}, {"z": slice(1, None)}
-    linear = np.exp(dbz.clip(max=cap) * (math.log(10) / 10)).fillna(0)
+    linear = apply("exp", dbz.clip(max=cap) * (math.log(10) / 10)).fillna(0)
     mean, heights = (linear.isel(**lower) + linear.isel(**upper)) / 2, dbz.heights()
     depth = abs(heights.isel(**upper) - heights.isel(**lower))
     # A power takes twice as long.

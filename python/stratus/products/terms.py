@@ -128,7 +128,11 @@ def applied(name: str, *operands: Term) -> Term:
     """An operation on these terms."""
     first, operation = operands[0], OPERATIONS[name]
     if not first.may_be_missing and name in ("fill", "is_missing"):
-        return first if name == "fill" else number(0)
+        if name == "is_missing":
+            return number(0)
+        # One process knows only whether a value is missing now, so no type may depend on that.
+        is_narrower = first.float_type < operands[1].float_type
+        return applied("float64", first) if is_narrower else first
     bound = exact_bound(name, operands)
     if name == "fill":
         may_be_missing = operands[1].may_be_missing

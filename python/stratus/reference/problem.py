@@ -29,6 +29,7 @@ from stratus.model import surfaces, vectors
 from stratus.model.definition import Model
 from stratus.model.rows import packed
 from stratus.model.statistics import LARGEST, by_name
+from stratus.placing.horizontal import PLACES
 from stratus.time_axis import TimeAxis, is_time
 
 
@@ -93,7 +94,12 @@ class Problem:
             problem.batches.append((replace(ack, reach=reach), rows))
         for ack, values, member in sorted(assigned, key=lambda it: it[0].sequence):
             new = Initial.assigned(
-                values, _description(model, source, grid), member, mesh=mesh_of(grid)
+                values,
+                _description(model, source, grid),
+                member,
+                False,
+                mesh_of(grid),
+                lambda: grid.heights,
             )
             problem.assignments.append((ack.first_iteration, new.all_cells(), member))
         return problem
@@ -149,7 +155,7 @@ def _description(model: Model, source: Initial, grid: Grid) -> dict[str, Any]:
     metadata = {
         "fields": field_attributes(model, source, grid),
         "coordinates": grid.to_metadata() if source.grid else {},
-        "attributes": source.labels.attributes(),
+        "attributes": source.labels.attributes() | {PLACES: source.places},
     }
     state = {"state": vectors.described(model.state, model.missing_state)}
     return {"shape": grid.shape, "periodic": grid.periodic, "model": state, "metadata": metadata}

@@ -1,5 +1,7 @@
 //! Products of a commit. A body is a recipe as JSON, and then the values of its arrays, if it has any.
 
+use std::collections::BTreeMap;
+
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::Extension;
 use axum::body::Body;
@@ -7,6 +9,7 @@ use axum::extract::State;
 use axum::http::HeaderValue;
 use bytes::Bytes;
 use serde::Deserialize;
+use stratus_grid::Variable;
 use stratus_product::{Product, Recipe};
 use stratus_protocol::{Derivation, Iteration, Reader, Request};
 
@@ -33,6 +36,21 @@ pub(super) struct Others {
     reader: Option<Reader>,
 }
 
+/// What a recipe says of the simulations that it was compiled for, beside its passes.
+#[derive(Deserialize)]
+struct Assumptions {
+    /// One for each commit. A recipe that uses no coordinate, edge or member may have none.
+    #[serde(default)]
+    made_for: Vec<MadeFor>,
+}
+
+#[derive(Deserialize)]
+struct MadeFor {
+    domain: String,
+    /// The number of members of each field that it reads, or none for a scalar.
+    members: BTreeMap<String, Option<usize>>,
+}
+
 pub(super) async fn derive(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
@@ -56,6 +74,7 @@ pub(super) async fn derive(
         let (text, values) = divide(&body);
         let reserve = |parsed_bytes| shared.uploads.grow(&mut share, body.len() + parsed_bytes);
         let recipe = parse_within_limits(&text, reserve)?;
+        check_assumptions(&parse_within_limits(&text, |_| Ok(()))?, &wanted)?;
         let hash = digest(&SHA256, &body).as_ref().try_into().expect("SHA-256 has 32 bytes");
         Ok((checked(recipe, values, hash, &wanted)?, share))
     };
@@ -100,6 +119,28 @@ fn divide(body: &Bytes) -> (Bytes, Bytes) {
         Some(end) => (body.slice(..end), body.slice(end + 1..)),
         None => (body.clone(), Bytes::new()),
     }
+}
+
+/// A recipe has the levels, the wrapping and the members of its simulations as constants.
+fn check_assumptions(assumed: &Assumptions, read: &[(PathSimulation, Iteration)]) -> Result<()> {
+    for (MadeFor { domain, members }, (sim, _)) in assumed.made_for.iter().zip(read) {
+        let refusal = |what: &str| {
+            Err(Kind::Invalid.with_message(format!(
+                "the recipe was made for {what} than {:?} has; write one for that simulation with \
+                 `stratus derive --recipe`",
+                sim.name
+            )))
+        };
+        if *domain != sim.domain(&sim.metadata()) {
+            return refusal("other coordinates or periodic axes");
+        }
+        let variables = sim.definition.model.state.variables();
+        let differs = |it: &&Variable| members.get(it.name).is_some_and(|size| *size != it.size);
+        if let Some(variable) = variables.iter().find(differs) {
+            return refusal(&format!("another number of members of '{}'", variable.name));
+        }
+    }
+    Ok(())
 }
 
 fn checked(

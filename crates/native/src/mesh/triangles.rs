@@ -162,9 +162,16 @@ impl Triangles {
     /// The corners round a place and their weights, nearest first, unless it is off the mesh.
     /// `nearest` is the centre that is nearest to the place, and need not be one of them.
     ///
-    /// The triangles whose circles hold a place are connected, and one has the nearest centre.
+    /// The triangles whose circles hold a place are connected, and one has the nearest centre. A
+    /// narrow bay may part that centre from the place's own triangle, so the next nearest follow.
     pub fn locate(&self, tree: &Tree, place: Vector, nearest: u32) -> Option<[(u32, f64); 3]> {
-        let (mut visited, mut next) = (vec![nearest], 0);
+        self.search(tree, place, vec![nearest]).or_else(|| {
+            self.search(tree, place, tree.nearest::<6>(place).map(|it| it.1 as u32).to_vec())
+        })
+    }
+
+    fn search(&self, tree: &Tree, place: Vector, mut visited: Vec<u32>) -> Option<[(u32, f64); 3]> {
+        let mut next = 0;
         let mut best = (-TOLERANCE, None);
         while best.0 < 0.0 && next < visited.len() {
             for &number in self.around(visited[next] as usize) {

@@ -1,0 +1,3 @@
+from cluster.conftest import cluster, name
+
+__all__ = ["cluster", "name"]
