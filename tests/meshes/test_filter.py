@@ -14,7 +14,7 @@ from bench.meshes import Independent, vectors
 from cluster.cases import assert_same_bits
 from meshes.ensembles import LEVELS, MEMBERS, degrees, east_and_north, icon, mpas
 from service.running import ITERATIONS, Service
-from stratus.models import Kind, Operator, letkf
+from stratus.models import Kind, Operator, letkf, wind
 
 both = pytest.mark.parametrize("make", [mpas, icon])
 
@@ -236,6 +236,52 @@ def test_files_and_states_that_do_not_fit_each_other_are_refused(tmp_path):
     changed(lambda it: it.assign_attrs(uuidOfHGrid="other"))(paths[1])
     with pytest.raises(stratus.InvalidError, match=r"Member 1, .* uuidOfHGrid is not the mesh's"):
         stratus.reference(model, files)
+
+
+@pytest.mark.parametrize("levels", [None, [0.0, 5000.0]])
+@pytest.mark.parametrize("pole", [90, -90])
+def test_a_wind_across_a_pole_is_predicted_along_the_rows_own_east_and_north(pole, levels):
+    random, (ring, turn) = np.random.default_rng(0), np.indices((6, 12)).reshape(2, -1)
+    latitude = np.r_[pole, pole - np.sign(pole) * (ring + 1)]
+    longitude = np.r_[77, 30 * turn + 15 * ring]
+    mesh, flow = stratus.Mesh(latitude, longitude, levels=levels), np.array([10.0, -4, 0])
+
+    def winds(latitude, longitude):
+        return vectors(0 * latitude, longitude + 90) @ flow, vectors(
+            latitude + 90, longitude
+        ) @ flow
+
+    initial = {
+        k: it[:, None] + [-1, 1] for k, it in zip("uv", winds(latitude, longitude), strict=True)
+    }
+    places = pole - np.sign(pole) * random.uniform(0, 2, 40), random.uniform(-180, 180, 40)
+    bearing, (east, north) = random.uniform(0, 7, 40), winds(*places)
+    table = dict(zip(("latitude", "longitude"), places, strict=True))
+    table |= {"east": np.sin(bearing), "north": np.cos(bearing), "height": np.full(40, 900.0)}
+    table |= {"value": east * table["east"] + north * table["north"], "variance": np.ones(40)}
+    model = letkf(2, fields=["u", "v"], kinds={"wind": Kind(wind("u", "v"), 3e5, 9e3)}, grid=mesh)
+    (found,) = stratus.reference(model, initial, [(1, table)]).diagnostics
+    assert abs(found["miss"].to_numpy()).max() < 0.02
+
+
+@pytest.mark.parametrize("is_over_terrain", [True, False])
+def test_with_a_wide_radius_only_a_row_that_reaches_a_cell_is_assimilated(is_over_terrain):
+    ensemble, random = mpas(), np.random.default_rng(0)
+    plateau = 1000 * (ensemble.points[:, 0] > np.median(ensemble.points[:, 0])) * is_over_terrain
+    heights = np.add.outer([100.0, 2100, 4100], plateau)
+    mesh = stratus.Mesh(
+        *degrees(ensemble.points), levels=heights if is_over_terrain else heights[:, 0]
+    )
+    table, radii = ensemble.table(300), (20 * ensemble.spacing_m, 200.0)
+    table["height"] = np.r_[random.uniform(1200, 3000, 100), random.uniform(2299.5, 2300, 200)]
+    model = letkf(3, fields=["t"], kinds={"t": Kind("t", *radii, outlier=None)}, grid=mesh)
+    state = stratus.reference(model, {"t": random.normal(size=(*mesh.shape, 3))}, [(1, table)])
+    places = vectors(table["latitude"], table["longitude"])[:, None, None]
+    across = np.linalg.norm(ensemble.points - places, axis=-1) * mesh.radius / radii[0]
+    up = (heights - table["height"][:, None, None]) / radii[1]
+    is_reached = (np.hypot(across, up) < 1).any(axis=(1, 2))
+    assert np.array_equal(state.diagnostics[0]["qc"].to_numpy() == 0, is_reached)
+    assert 0 < state.statistics["count"][0] == is_reached.sum() < 300
 
 
 def test_an_operator_reads_its_column_in_the_triangle():

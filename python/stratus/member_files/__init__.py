@@ -279,8 +279,8 @@ class MemberFiles:
             if other := min((n for n in own if own[n] != own[0]), default=None):
                 raise InvalidError(
                     f"{self._label(other)}: its {name} is not the first member's, but the model "
-                    f"has one value for all. Declare it as a vector of {len(self.paths)}, or give it "
-                    "another name and a default."
+                    f"has one value for all. Declare it as a vector of {len(self.paths)}, or give "
+                    "it another name and a default."
                 )
         return fields
 

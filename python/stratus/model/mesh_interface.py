@@ -67,6 +67,22 @@ def _squared_chord(at, x, y, z):
     return dx * dx + dy * dy + dz * dz
 
 
+def _turn(one, other):
+    """The cosine and sine of the angle from `other`'s east to `one`'s, along the arc between them.
+
+    Even a pole's unit vector has a tiny x and y, which point along the longitude that it was given.
+    """
+    (x, y, z), (a, b, c) = (
+        (one._mesh_x, one._mesh_y, one._mesh_z),
+        (other._mesh_x, other._mesh_y, other._mesh_z),
+    )
+    rings = math.sqrt(x * x + y * y) * math.sqrt(a * a + b * b)
+    along, across = (x * a + y * b) / rings, (y * a - x * b) / rings
+    cosine, sine = along * (1 + z * c) + rings, across * (z + c)
+    length = math.sqrt(cosine * cosine + sine * sine)
+    return cosine / length, sine / length
+
+
 def _latitude(at):
     return math.degrees(math.atan2(at._mesh_z, math.hypot(at._mesh_x, at._mesh_y)))
 
@@ -247,6 +263,15 @@ class Interpolated(_InTrigger):
 
     #: The level at which all corners are read, or `None` for the observation's own height.
     _level: Any
+    #: The names of an eastward and a northward wind, which are interpolated as one vector.
+    _wind: tuple[str, ...] = ()
+
+    def _with_wind(self, names):
+        # The stored models of storage format 11 take winds for plain numbers.
+        wind = names if self._geometry.at_nearest else ()
+        return self._geometry.interpolated(
+            self._obs, self._state, self._geometry, self._level, wind
+        )
 
     def _field(self, name):
         obs = self._obs
@@ -265,6 +290,23 @@ class Interpolated(_InTrigger):
         return total
 
     def _at_corner(self, name, j, i, shift):
+        """A wind is turned from the corner's own east and north to the observation's."""
+        if name not in self._wind:
+            return self._in_column(name, j, i, shift)
+        u, v = (
+            self._in_column(self._wind[0], j, i, shift),
+            self._in_column(self._wind[1], j, i, shift),
+        )
+        cell = (
+            self._state[self._any_level(), j, i] if self._geometry.has_levels else self._state[j, i]
+        )
+        cosine, sine = _turn(cell, self._obs)
+        return cosine * u - sine * v if name == self._wind[0] else sine * u + cosine * v
+
+    def _any_level(self):
+        return min(max(int(self._obs.z), 0), self._state.shape[0] - 1)
+
+    def _in_column(self, name, j, i, shift):
         state = self._state
         if not self._geometry.has_levels:
             return 1.0 * getattr(state[j, i], name)

@@ -1,5 +1,6 @@
 """The local ensemble transform Kalman filter (Hunt, Kostelich and Szunyogh, 2007)."""
 
+import itertools
 import math
 from collections import namedtuple
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
@@ -124,7 +125,7 @@ def letkf(
         reach=np.max(list(reaches.values()), axis=0).tolist(),
         kinds=reaches if kinds else None,
         outside=True,
-        read=_read(grid, reads_columns, max(kind.radii[2] for kind in used.values())),
+        read=_read(grid, reads_columns, [kind.radii for kind in used.values()]),
         parameters={"inflation": float(inflation), "rtps": float(rtps), "max_qc": float(max_qc)},
         defaults={"inflation": 1.0} if adaptive else None,
     ).on(None if is_on_a_mesh else grid)
@@ -193,10 +194,12 @@ def _reaches(kinds: Mapping[str, Kind], grid: Any, reads_columns: bool) -> dict[
     return reaches if ndim else {name: reach[0] for name, reach in reaches.items()}
 
 
-def _read(grid: Grid | Mesh | None, reads_columns: bool, radius: float) -> Any:
+def _read(grid: Grid | Mesh | None, reads_columns: bool, radii: Sequence[Sequence[float]]) -> Any:
     """How far the trigger reads. On a mesh, 0 leaves it the corners of its triangle."""
-    is_on_a_mesh = isinstance(grid, Mesh)
-    reads_places = isinstance(grid, Mesh) and radius <= MAX_READ_SPACINGS * _finest(grid)
+    is_on_a_mesh, radius = isinstance(grid, Mesh), max(it[2] for it in radii)
+    reads_places = isinstance(grid, Mesh) and (
+        radius <= MAX_READ_SPACINGS * _finest(grid) or any(_may_miss(grid, it) for it in radii)
+    )
     across = (radius if reads_places else 0,) if is_on_a_mesh else (1, 1)
     if not reads_columns:
         return None if reads_places else across[0]
@@ -205,6 +208,17 @@ def _read(grid: Grid | Mesh | None, reads_columns: bool, radius: float) -> Any:
     if grid is not None and grid.shape[0] > MAX_REACH + 1:
         raise ModelError(f"An operator with `column=True` reads up to {MAX_REACH + 1} levels.")
     return MAX_REACH if grid is None else max(grid.shape[0] - 1, 1), *across
+
+
+def _may_miss(mesh: Mesh, radii: Sequence[float]) -> bool:
+    """Whether a row among the levels may miss its nearest cell, and yet reach another.
+
+    Only the other cells' own heights can then tell whether it is assimilated.
+    """
+    if mesh.heights is None:
+        return False
+    layer = max(abs(above - below).max() for below, above in itertools.pairwise(mesh.heights))
+    return math.hypot(layer / 2 / radii[0], mesh._layout.spacings[1] * mesh.radius / radii[2]) >= 1
 
 
 def _finest(mesh: Mesh) -> float:
@@ -229,9 +243,8 @@ def _trigger(
     # A missing `hx` shows in the prediction itself.
     operators = tuple(
         (
-            it.function,
+            _bound(it, members, names, grid, way),
             tuple(name for name in it.columns if name != "hx"),
-            _column_reader(it, members, names, grid, way) if it.column else None,
         )
         for it in map(Kind.resolved_operator, kinds)
     )
@@ -251,14 +264,12 @@ def _trigger(
     def predict(obs, state, kind, at, level):
         given = obs.height if has_kinds and not is_altitude else math.nan
         height, predicted = level * metres if math.isnan(given) else given, np.zeros(members)
-        for number, (function, columns, read_column) in enumerate(operators):
+        for number, (function, columns) in enumerate(operators):
             if number == kind:
                 if any(math.isnan(getattr(obs, name)) for name in columns):
                     predicted[:] = math.nan
-                elif read_column is not None:
-                    predicted[:] = function(obs, *read_column(obs, state))
                 else:
-                    predicted[:] = function(obs, at, height)
+                    predicted[:] = function(obs, state, at, height)
         return predicted
 
     def localise(obs, state, emit):
@@ -284,6 +295,17 @@ def _trigger(
     return localise
 
 
+def _bound(
+    operator: Operator, members: int, names: tuple[str, ...], grid: Any, way: reaching.Way
+) -> Callable[..., Any]:
+    """An operator as a function of `(obs, state, at, height)`, whatever it reads."""
+    function, wind = operator.function, tuple(operator.wind) if isinstance(grid, Mesh) else ()
+    if operator.column:
+        read_column = _column_reader(operator, members, names, grid, way)
+        return lambda obs, state, at, height: function(obs, *read_column(obs, state))
+    return lambda obs, state, at, height: function(obs, at._with_wind(wind) if wind else at, height)
+
+
 def _column_reader(
     operator: Operator, members: int, names: tuple[str, ...], grid: Any, way: reaching.Way
 ) -> Callable[..., Any]:
@@ -291,13 +313,14 @@ def _column_reader(
     fields, levels, on_level = _names(operator.fields) or names, Levels.of(grid), way.on_level
     column: Any = namedtuple("column", fields)  # type: ignore[misc]
     by_column = grid is not None and grid.heights is not None
+    wind = tuple(operator.wind) if isinstance(grid, Mesh) else ()
     known = None if levels is None else levels.lowest * localisation.altitudes(as_grid(grid))[1]
 
     def read_column(obs, state):
         count = state.shape[0]
         values, heights = [np.zeros((count, members)) for _ in fields], np.full(count, math.nan)
         for k in range(count):
-            at = on_level(obs, state, k)
+            at = on_level(obs, state, k)._with_wind(wind) if wind else on_level(obs, state, k)
             for number, name in enumerate(fields):
                 values[number][k] = getattr(at, name)
             if known is not None:

@@ -21,12 +21,16 @@ class Operator(NamedTuple):
 
     With `column=True` it reads the whole column of the state at the observation. Each of its fields
     in `at` then has a row for each level, and `height` has each level's height.
+
+    `wind` names the fields of an eastward and a northward wind. On a mesh, `at` then has them along
+    the observation's own east and north, which near a pole differ from each cell's.
     """
 
     function: Callable[..., Any]
     fields: tuple[str, ...] = ()
     columns: tuple[str, ...] = ()
     column: bool = False
+    wind: tuple[str, ...] = ()
 
 
 def reflectivity(
@@ -67,7 +71,7 @@ def radial_velocity(
             up = up - 14.3 * _content(getattr(at, rain), height) ** 0.1346
         return getattr(at, u) * obs.ex + getattr(at, v) * obs.ey + up * obs.ez
 
-    return Operator(predict, tuple(name for name in (u, v, w, rain) if name), _BEAM)
+    return Operator(predict, tuple(name for name in (u, v, w, rain) if name), _BEAM, wind=(u, v))
 
 
 def wind(u: str = "U", v: str = "V") -> Operator:
@@ -76,7 +80,7 @@ def wind(u: str = "U", v: str = "V") -> Operator:
     def predict(obs, at, height):
         return getattr(at, u) * obs.ex + getattr(at, v) * obs.ey
 
-    return Operator(predict, (u, v), _BEAM[1:])
+    return Operator(predict, (u, v), _BEAM[1:], wind=(u, v))
 
 
 def temperature(

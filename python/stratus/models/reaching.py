@@ -179,9 +179,13 @@ def on_a_mesh(radii: np.ndarray, mesh: Mesh) -> Way:
         return is_within(kind, obs.distance(cell), own - level)
 
     def spread_out(obs, state, emit, kind, level, about, anomaly, is_used):
-        has_reached = reaches_nearest(obs, state, kind, level) or any(
-            is_within(kind, across, up) for _, across, up in obs.candidates()
-        )
+        # With the same levels everywhere, no cell is nearer. Storage format 11 has only a corner.
+        if not by_column and state.interpolate(obs)._geometry.at_nearest:
+            has_reached = reaches_nearest(obs, state, kind, level)
+        else:
+            has_reached = reaches_nearest(obs, state, kind, level) or any(
+                is_within(kind, across, up) for _, across, up in obs.candidates()
+            )
         if has_reached and is_used:
             x, y, z, _ = obs.place
             placed = np.array([about[0], about[1], about[2], about[3], x, y, z])
