@@ -335,6 +335,7 @@ These decisions explain today's design.
 - [11200](11200-unfolding-only-on-evidence.md) Unfolding only on evidence
 - [1496](1496-a-wide-reach-is-checked-on-a-cropped-grid.md) A wide reach is checked on a cropped grid
 - [1499](1499-what-the-merge-cost.md) What the merge and the new rules cost the main job
+- [11310](11310-one-function-places-an-array.md) One function places an array
 
 ## Many cores, the filter and the service
 

@@ -176,6 +176,14 @@ def test_a_row_goes_to_its_nearest_cell_and_is_interpolated_in_its_triangle(plac
     np.testing.assert_allclose(state.diagnostics[0]["t"], at, rtol=0, atol=1e-9)
 
 
+def test_a_place_in_a_triangle_is_on_the_mesh_though_its_nearest_centre_is_across_a_gap():
+    random, points = np.random.default_rng(11), mpas().points
+    mesh = stratus.Mesh(*degrees(points[random.random(len(points)) < 0.7]))
+    corners = mesh._layout.points[random.choice(mesh._layout.triangles, 100_000)]
+    places = unit((random.dirichlet([1] * 3, len(corners))[..., None] * corners).sum(axis=1))
+    assert mesh.contains(*degrees(places)).all()
+
+
 def test_a_pixel_of_a_map_has_its_nearest_cell():
     raster = Raster.of(*degrees(icon().points))
     pixels = np.meshgrid(raster.latitudes, raster.longitudes, indexing="ij")

@@ -105,7 +105,8 @@ class _Drafts:
     def _update(self, read: tuple[int, Variable, np.ndarray]) -> tuple[int, str, Any]:
         (number, old, analysis), job = read, self._job
         fixed, ground = job.fixed.get(old.name), self._open[number].ground
-        return number, old.name, updates.updated(old, analysis, fixed, job.periodic, ground)
+        with self._ending_on_error(number):
+            return number, old.name, updates.updated(old, analysis, fixed, job.periodic, ground)
 
     def _finish(self, number: int) -> None:
         member, draft = self._open[number], self._job.drafts[number]

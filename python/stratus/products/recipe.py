@@ -10,6 +10,7 @@ import numpy as np
 import xarray as xr
 
 from stratus.errors import InvalidError
+from stratus.grid import AXES
 from stratus.products import arrays, reductions, terms
 from stratus.products.arrays import Array
 from stratus.products.expression import Expression
@@ -79,6 +80,9 @@ class Recipe:
             variables[name], start = (array.dims, values.copy(), attributes), start + values.nbytes
         stated = self._source.dataset.attrs.items()
         kept = {k: v for k, v in stated if k not in _OF_THE_STATE_ALONE}
+        axes = [dict(zip(AXES, it.axes, strict=False)) for it in self._outputs.values()]
+        wrapping = {f"{k}={it.length}": 0 for own in axes for k, it in own.items() if it.wraps}
+        kept |= {"stratus_periodic": " ".join(wrapping)} if wrapping else {}
         return xr.Dataset(variables, self._coordinates, kept)
 
     def _lower(self, expression: Expression, source: Source) -> Array:
