@@ -123,6 +123,18 @@ def test_a_state_whose_levels_or_members_were_sorted_is_not_written(tmp_path):
         files.write(state)
 
 
+def test_the_levels_of_grid_and_the_numbers_of_cells_count_too(tmp_path):
+    mesh = Mesh(NORTH, EAST, levels=HEIGHTS[:, 0])
+    member = xr.Dataset({"t": (("layer", "cell"), HEIGHTS)})
+    files = saved(tmp_path, member, member, grid=mesh.with_levels(HEIGHTS[::-1, 0]))
+    with pytest.raises(InvalidError, match="not in the order of the files"):
+        start(ONE, files, grid=mesh)
+    model, numbered = keeping({"t": "f8"}), member.assign_coords(cell=np.arange(CELLS))
+    assert np.array_equal(start(model, numbered, grid=mesh).t, HEIGHTS)
+    with pytest.raises(InvalidError, match="not in the order of `cell`"):
+        start(model, numbered.roll(cell=1, roll_coords=True), grid=mesh)
+
+
 def test_a_later_job_knows_the_marks_of_the_mesh(cluster, name, tmp_path):
     paths, grid = icon().write(tmp_path / "own")
     others, _ = icon().write(tmp_path / "other", lambda it, _: it.assign_attrs(uuidOfHGrid="other"))

@@ -133,9 +133,18 @@ def _placed(arrays: dict[str, Any], dataset: Any, model: Declaration, mesh: Mesh
     """Some of a Dataset's arrays. They keep no coordinates but the labels of their members."""
     domain, moved = Domain.of(mesh), {}
     with opened(dataset) as contents:
-        is_profile = not any(n == mesh.shape[-1] for n in dataset.sizes.values())
-        cells = "" if is_profile and "_" in dataset else mesh._cells.check(contents)
+        is_profile = not any(
+            n == mesh.shape[-1] or n > mesh.shape[0] + 1 for it in arrays.values() for n in it.shape
+        )
+        cells = "" if is_profile and len(mesh.shape) == 2 else mesh._cells.check(contents)
         first = next(each_member(contents))
+        numbers = dataset.indexes.get(cells)
+        if not (
+            numbers is None or numbers.is_monotonic_increasing or mesh._cells.is_shown_by(first)
+        ):
+            raise ValueError(
+                f"its cells are not in the order of `{cells}`. Sort them, or drop that"
+            )
     for name, field in arrays.items():
         size = vectors.size_of(model.state[name])
         field = field.squeeze([it for it in field.dims if field.sizes[it] == 1 and size != 1])

@@ -102,6 +102,7 @@ class MemberFiles:
                 cells.check_degrees(own._layout.degrees)
                 cells.check_marks(own._marks)
                 cells.check_heights(own.heights)
+                places.check_stated_levels(own, domain)
             cells, edges = cells._replace(marks={**cells.marks, **own._marks}), own._edges or edges
             if vertical and vertical.column and own.heights is not None:
                 vertical = replace(vertical, alias=vertical.alias or own._vertical.alias)
@@ -139,11 +140,13 @@ class MemberFiles:
         with self._on(mesh)._open(0) as member:
             parts = next((it for it in _PRESSURES if all(map(member.has, it))), _PRESSURES[0])
             logarithms = np.log(sum(map(member.centred, parts)), dtype="f8")
-        places = rows.Located.on(mesh, table["latitude"], table["longitude"])
+        located = rows.Located.on(mesh, table["latitude"], table["longitude"])
         with np.errstate(invalid="ignore", divide="ignore"):
             wanted = np.log(in_units("pressure", table["pressure"], "Pa"))
-        found = places.blend(places.values_at(mesh.heights, places.levels_of(logarithms, wanted)))
-        return np.where(places.is_inside, found, np.nan)
+        found = located.blend(
+            located.values_at(mesh.heights, located.levels_of(logarithms, wanted))
+        )
+        return np.where(located.is_inside, found, np.nan)
 
     def _heights_on_a_grid(self, grid: Any, table: Any) -> np.ndarray:
         with self._open(0) as member:

@@ -9,6 +9,8 @@ from stratus.client.coordinates import is_pressure
 from stratus.grid import Grid
 from stratus.member_files import wrf
 from stratus.member_files.meshes import MeshMember
+from stratus.mesh import Mesh
+from stratus.mesh.file_levels import LEVEL_NUMBERS
 from stratus.placing import quantities
 from stratus.placing.domain import Domain, placed
 from stratus.placing.vertical import UPWARDS_KEY
@@ -68,6 +70,12 @@ class OnAMesh:
         for name in (it for it in names if it in contents and not member.level_dimension(it)):
             scalars = map(contents.label, contents.scalars_of(name))
             _check_levels(name, None, {it.name: it for it in scalars if is_pressure(it)}, domain)
+
+
+def check_stated_levels(mesh: Mesh, domain: Domain) -> None:
+    """Raises if the mesh that files were said to be on has other levels than the domain."""
+    if mesh.levels and mesh.vertical != LEVEL_NUMBERS and domain.vertical:
+        _check_levels("`grid`", len(mesh.levels), {"z": ("z", *mesh._z())}, domain)
 
 
 def check_heights(first: wrf.Member, domain: Domain) -> None:

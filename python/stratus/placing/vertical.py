@@ -122,7 +122,7 @@ class Vertical:
         ]
         if self.values is None:
             return AS_IT_IS
-        if array.sizes["z"] > len(self.values):
+        if array.sizes["z"] == len(self.values) + 1:
             return self._order_of_faces(name, own, others)
         alike = [it for it in others if self._is_like(it)]
         if alike and (own is None or (_kind(own) == "number" and self._kind != "number")):

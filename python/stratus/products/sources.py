@@ -129,7 +129,7 @@ class Source:
 
         A dimension that the state lacks is one of members, unless its labels make it a whole axis.
         """
-        names = {}
+        names: dict[Any, str] = {}
         for axis, dim in zip(AXES[-len(self.dims) :], self.dims, strict=True):
             whole = (it for it, n in values.sizes.items() if n == self.dataset.sizes[dim])
             labelled = (it for it in whole if it not in self.dims and axis_of(values, it) == axis)

@@ -3,8 +3,6 @@
 import math
 from typing import Any
 
-import numpy as np
-
 from stratus.errors import InvalidError
 from stratus.products.expression import Expression, apply, field, operand
 
@@ -34,7 +32,7 @@ def vil(reflectivity: Any = "dbz", cap: float | None = 56.0) -> Expression:
     mean, heights = (linear.isel(**lower) + linear.isel(**upper)) / 2, dbz.heights()
     depth = abs(heights.isel(**upper) - heights.isel(**lower))
     # A power takes twice as long.
-    water = _WATER_FACTOR * np.exp(np.log(mean) * _WATER_EXPONENT).fillna(0)
+    water = _WATER_FACTOR * apply("exp", apply("log", mean) * _WATER_EXPONENT).fillna(0)
     liquid = (water * depth).sum("z").where(dbz.count("z"))
     return liquid.assign_attrs(long_name="vertically integrated liquid", units="kg m-2")
 
