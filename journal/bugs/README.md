@@ -751,6 +751,8 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [7201](7201-equal-reading-is-dropped.md) A reading with no id that equals an earlier cycle's is acknowledged and never applied
 - [7202](7202-a-folder-is-not-its-files.md) `ingest` leaves out a CSV file beside a Parquet file, and counts the rows that a Delta table has overwritten
 - [11210](11210-a-wide-row-took-minutes-to-send.md) A wide row took minutes to send
+- [11309](11309-a-product-knew-its-grid-only-by-its-lengths.md) A product knew its grid only by its lengths
+- [11311](11311-a-products-type-depended-on-the-data-and-a-dataarray-on-the-left-raise.md) A product's type depended on the data, and a DataArray on the left raised a bare error
 - [11510](11510-a-list-of-tags-was-read-as-times.md) A list of tags was read as a list of times
 - [11511](11511-an-index-before-an-axis-gave-another-cell.md) An index before the start of an axis gave another cell
 
@@ -834,6 +836,14 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11300](11300-on-icons-grids-a-row-went-to-a-cell-that-was-not-its-nearest.md) On ICON's grids, a row went to a cell that was not its nearest
 - [11301](11301-a-full-disk-ruined-a-member-file-or-crashed-the-process-that-wrote-it.md) A full disk ruined a member file, or crashed the process that wrote it
 - [11303](11303-a-repeated-write-changed-the-winds-on-edges-again.md) A repeated write changed the winds on edges again
+- [11304](11304-levels-on-a-mesh-were-not-placed-by-their-labels.md) Levels on a mesh were not placed by their labels
+- [11305](11305-a-mesh-was-read-from-its-files-by-names-and-positions.md) A mesh was read from its files by names and positions
+- [11306](11306-members-of-another-mesh-time-or-unit-were-taken.md) Members of another mesh, time or unit were taken
+- [11307](11307-equal-states-on-a-mesh-had-different-digests.md) Equal states on a mesh had different digests
+- [11308](11308-a-grid-ignored-labels-that-said-where-a-state-lay.md) A grid ignored labels that said where a state lay
+- [11312](11312-on-a-mesh-a-wind-near-a-pole-was-predicted-wrongly.md) On a mesh, a wind near a pole was predicted wrongly
+- [11313](11313-on-a-mesh-a-row-that-reached-no-cell-counted-as-assimilated.md) On a mesh, a row that reached no cell counted as assimilated
+- [11314](11314-a-row-beside-a-narrow-bay-was-off-the-mesh.md) A row beside a narrow bay was off the mesh
 
 ## The archive
 
