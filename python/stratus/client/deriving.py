@@ -31,7 +31,7 @@ class Derivation:
         self._commits: list[tuple[Reading, Lease, Source]] = []
         self.recipe = recipe_for(products, self._add(sim, iteration), self._find)
         self.recipe.json["made_for"] = [
-            {"domain": it._description["domain"], "members": self.recipe.members_read(source)}
+            {"domain": it._description.get("domain"), "members": self.recipe.members_read(source)}
             for it, _, source in self._commits
         ]
 
