@@ -1,7 +1,7 @@
 //! Flipped bits in the chains of commits that only leases keep.
 //!
-//! Every holder of a block may be damaged, which the nemesis never allows. Only the durable commits
-//! keep a sound copy, with its whole chain, since nothing can be recomputed without them.
+//! Every holder of a block may be damaged, which the nemesis never allows. Only the durable commit
+//! from which the leased ones can be recomputed keeps a sound copy.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -104,17 +104,15 @@ impl World {
         let blocks = Vec::from_iter(self.ledger().checkpoints[&state].plan().blocks());
         let end = state.block(self.pick(blocks).expect("a plan has blocks"));
         let (links, mut damaged) = (self.chains_of(end), BTreeSet::new());
-        // Damage to a link also costs its holder every later record of the chain.
-        let durable = simulation.durable_commits().map(|iteration| BlockId { iteration, ..end });
-        let durable = Vec::from_iter(durable.map(|id| self.chains_of(id)));
         for host in self.hosts().repeat(self.rng.usize(1..4)) {
             let mut own = Vec::from_iter(links.iter().filter(|link| link.0 == host));
             self.rng.shuffle(&mut own);
-            let is_spare = |&link: &&Link| {
-                let is_sound = |it: &Link| it != link && !damaged.contains(&(it.0, it.1));
-                durable.iter().filter(|chains| chains.contains(link)).all(|chains| {
-                    chains.chunk_by(|a, b| a.0 == b.0).any(|chain| chain.iter().all(is_sound))
-                })
+            let is_spare = |&&(_, iteration, _): &&Link| {
+                let (ledger, id) = (self.ledger(), BlockId { iteration, ..end });
+                let holders = ledger.holders(Name::Block(id)).into_iter();
+                let mut others = holders.map(|it| HostId::of(ledger.member(it)));
+                !ledger.is_durable(id.state())
+                    || others.any(|other| other != host && !damaged.contains(&(other, iteration)))
             };
             let chosen = own.into_iter().find(is_spare);
             damaged.extend(chosen.map(|link| (link.0, link.1)));

@@ -101,7 +101,7 @@ impl Ledger {
         let Some(last) = leased.clone().next_back().filter(|_| self.format() >= Format::V9) else {
             return;
         };
-        let is_copied = |&k: &Iteration| self.has_copies(sim.state(k), self.copies_wanted());
+        let is_copied = |&k: &Iteration| self.stands_alone(sim.state(k));
         let durable = sim.anchors.iter().copied().chain(sim.pinned());
         let earlier = durable.filter(|k| (sim.oldest()..=last).contains(k));
         let copied = BTreeSet::from_iter(earlier.filter(is_copied));

@@ -159,14 +159,13 @@ impl Ledger {
             .unwrap_or(last)
     }
 
-    /// The next anchor of a head, or the one that it has reached, until that has all its copies.
+    /// The next anchor of a head, or the one that it has reached, until that stands alone.
     fn anchor_to_await(&self, run: &Run) -> Option<Iteration> {
         let (sim, anchor) =
             (&self.simulations[&run.sim], run.done.next_multiple_of(ANCHOR_INTERVAL));
         let is_new =
             run.replay_to.is_none() && anchor > sim.oldest() && Some(anchor) >= sim.committed;
-        let is_copied =
-            || anchor == run.done && self.has_copies(sim.state(anchor), self.copies_wanted());
+        let is_copied = || anchor == run.done && self.stands_alone(sim.state(anchor));
         (is_new && !is_copied()).then_some(anchor)
     }
 

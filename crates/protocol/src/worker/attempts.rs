@@ -127,7 +127,9 @@ impl IterationWork {
     pub(super) async fn confirm(&self, block: Block) -> bool {
         let flushed = storage::flushed(&self.cx.store, Name::Block(self.id(block))).await;
         flushed.iter().for_each(|label| self.report(BlockResult::Inputs(block, label.inputs)));
-        flushed.map(|it| self.report(BlockResult::Receipt(block, it.summary, it.author))).is_some()
+        let receipt =
+            flushed.map(|it| BlockResult::Receipt(block, it.summary, it.author, it.past_len > 0));
+        receipt.map(|it| self.report(it)).is_some()
     }
 
     /// Waits until the pool has room for a block's new cells and its record, beside those of the

@@ -214,7 +214,7 @@ fn a_deletion_while_a_step_rewrites_its_anchor_leaves_no_record() {
 }
 
 #[test]
-fn damage_to_leased_chains_spares_a_copy_of_an_anchor_that_is_still_a_difference() {
+fn an_anchor_that_has_replaced_another_survives_damage_to_the_chains_before_it() {
     each_seed(|seed| {
         let mut scene = scene(seed, SLOWEST_LINK, model::SMOOTH);
         let (sim, host) = (scene.sim, scene.follower());

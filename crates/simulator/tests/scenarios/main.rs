@@ -40,6 +40,7 @@ mod requesters;
 mod rescue;
 mod responses;
 mod restarts;
+mod rewrites;
 mod room;
 mod scene;
 mod set_aside;

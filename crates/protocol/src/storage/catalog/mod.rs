@@ -116,9 +116,18 @@ impl Catalog {
                 }
             }
         }
+        let with_differences =
+            blocks.keys().copied().filter(|&it| self.has_differences(ledger, it)).collect();
         let (blocks, files) = (blocks.into_iter().collect(), files.into_iter().collect());
         self.last_claim.set(ledger.index);
-        Holdings { as_of: ledger.index, blocks, parcels, files }
+        Holdings { as_of: ledger.index, blocks, parcels, files, with_differences }
+    }
+
+    /// Whether any block of a kept commit is here as a difference.
+    pub fn has_differences(&self, ledger: &Ledger, state: StateId) -> bool {
+        let mut blocks =
+            ledger.checkpoints.get(&state).into_iter().flat_map(|it| it.plan().blocks());
+        blocks.any(|it| self.label(Name::Block(state.block(it))).is_some_and(|it| it.past_len > 0))
     }
 
     /// Whether a record is flushed, and neither another record nor an iteration or upload that is

@@ -81,7 +81,13 @@ async fn write_and_adopt(
         return Some(());
     }
     let record = Record { name: disk_name.clone(), label: encode(&label).into(), payload };
-    cx.rt.write(record).await.ok()?;
+    if let Err(error) = cx.rt.write(record).await {
+        // The cluster may wait for this rewrite, and an idle node has no other write that would fail.
+        if cx.failed_write.get().is_none() {
+            on_write_error(cx, name, bytes as usize, error).await;
+        }
+        return None;
+    }
     let mut catalog = cx.catalog.borrow_mut();
     if catalog.ends_chain(name) && catalog.label(name).is_some_and(|it| it.summary == label.summary)
     {
