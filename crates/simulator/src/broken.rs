@@ -71,13 +71,16 @@ impl World {
         fork
     }
 
-    /// A phase of a random run: a processor breaks in a sound cluster, as a new simulation runs.
+    /// A phase of a random run: a processor breaks in a sound cluster, as new simulations run. All but
+    /// the first verify every step, so that several verdicts can share an entry of the log.
     pub(crate) fn break_a_processor(&mut self) -> Option<()> {
         self.ledger().has_machines(3, Member::is_schedulable).then_some(())?;
         let (verifies_all, how) = (self.one_in(3), self.pick([Broken::Plainly, Broken::Subtly])?);
         let definition = crate::model::random_definition(&mut self.rng);
         let grid = stratus_grid::Grid::new([2, 12, 12], [false, true, false]).expect("it is small");
         let sim = self.create(Definition { grid, verifies_all, retention: 60, ..definition });
+        let other = Definition { verifies_all: true, ..self.definition(sim) };
+        let others = Vec::from_iter((0..self.rng.u32(..4)).map(|_| self.create(other.clone())));
         let start = self.rng.u64(1..60);
         self.run(sim, start).ok()?;
         let plan = self.ledger().plan_of(self.ledger().head(sim)?.1)?.clone();
@@ -87,6 +90,9 @@ impl World {
             self.expose(sim);
         }
         self.set_broken(host, Some(how));
+        for sim in others {
+            self.persist(Request::Run { sim, until: MAX_UNNOTICED }, 3, Box::new(|_, _| {}));
+        }
         let outcome = self.run(sim, start + MAX_UNNOTICED);
         let is_named = self.ledger().member(node).is_faulty;
         Promise::Progress

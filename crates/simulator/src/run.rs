@@ -81,6 +81,8 @@ impl World {
     fn live_through_faults(&mut self, seed: u64) {
         let (is_rescued, has_labels) = (seed % 8 == 3, seed % 5 == 1);
         let usual = [2, 3, 3, 4, 5, 5, 6, 7][self.rng.usize(..8)] + 2 * usize::from(has_labels);
+        let has_reliefs = seed % 13 < 4;
+        let usual = if has_reliefs { usual.max(4) } else { usual };
         let machines = if self.one_in(40) { self.rng.usize(9..20) } else { usual };
         let extra: Vec<_> = (0..self.rng.u32(..3)).map(|_| self.rng.usize(..machines)).collect();
         if !self.one_in(4) {
@@ -97,9 +99,16 @@ impl World {
             self.oracle.wrong_bits.is_twin_due = true;
         }
         self.oracle.wrong_bits.is_flip_due = seed % 4 == 2;
-        self.has_quick_runs = seed % 11 > 8;
+        if has_reliefs {
+            self.prepare_for_reliefs();
+        }
+        self.has_quick_runs = seed % 11 > 5 && !has_reliefs;
         self.found((0..machines).chain(extra).chain(has_witness.then_some(WITNESS_MACHINE)));
+        if has_reliefs {
+            self.run_at_changing_speeds();
+        }
         self.clients.sets_batches_aside = seed % 7 < 2;
+        self.clients.has_impatient_one = seed % 11 > 6;
         self.start_clients();
         let (calm, storm) = (self.between(10..5120), self.between(5000..40_000));
         self.pass(calm);

@@ -72,6 +72,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "two machines were damaged",
         "work went on during a partial partition",
     ];
+    assert!(sweep.marks["a block moved in an open iteration"] * 5 >= 260);
     for mark in rare {
         assert!(sweep.marks.contains_key(mark), "there was no run in which {mark}");
     }
