@@ -1,6 +1,6 @@
 # 10920. The simulator damaged every copy of an anchor
 
-Status: current
+Status: replaced by [11500](11500-an-anchor-expired-before-its-successor-was-whole.md)
 
 Area: copies and disks
 

@@ -5,6 +5,7 @@
 //! be in doubt, and a fork of the last verified one must be right.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use stratus_protocol::ledger::{Definition, Fork, Member};
 use stratus_protocol::{Iteration, Request, Response, SimId};
@@ -75,6 +76,8 @@ impl World {
     /// the first verify every step, so that several verdicts can share an entry of the log.
     pub(crate) fn break_a_processor(&mut self) -> Option<()> {
         self.ledger().has_machines(3, Member::is_schedulable).then_some(())?;
+        self.pace.disk_bytes = self.pace.disk_bytes.max(1 << 23);
+        self.pass(Duration::from_secs(20));
         let (verifies_all, how) = (self.one_in(3), self.pick([Broken::Plainly, Broken::Subtly])?);
         let definition = crate::model::random_definition(&mut self.rng);
         let grid = stratus_grid::Grid::new([2, 12, 12], [false, true, false]).expect("it is small");

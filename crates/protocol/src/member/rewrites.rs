@@ -6,28 +6,21 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use super::Membership;
-use super::settings::{REPAIR_PAUSE_PER_MEMBER, REPAIR_ROUND_TIME, REWRITE_POLL_PERIOD};
 use crate::ledger::{Command, Holdings, NodeIncarnation};
 use crate::peers::propose;
 use crate::{NodeId, Requester, StateId};
 
-pub(super) async fn report_rewrites(cx: &Rc<Membership>, me: NodeIncarnation) {
-    loop {
-        let topology_changed = cx.topology_changed.next();
-        let mut states = awaited_states(cx, me.node);
-        if states.is_empty() {
-            cx.rt.timeout(REPAIR_ROUND_TIME, topology_changed).await;
-        }
-        states.retain(|&state| !cx.store.catalog.borrow().has_differences(&cx.ledger(), state));
-        if !states.is_empty() {
-            // It lists no block, so it cannot claim one that is being released.
-            let blocks = states.into_iter().map(|state| (state, Vec::new())).collect();
-            let holdings = Holdings { as_of: cx.ledger().index, blocks, ..Holdings::default() };
-            propose(&cx.peers, &Requester::CLUSTER, Command::AddReplicas(me, holdings)).await.ok();
-        }
-        let members = cx.ledger().members.alive() as u32;
-        cx.rt.sleep(REWRITE_POLL_PERIOD + REPAIR_PAUSE_PER_MEMBER * members).await;
+/// Reports what has been rewritten. Returns whether other commits have yet to be.
+pub(super) async fn report_rewrites(cx: &Rc<Membership>, me: NodeIncarnation) -> bool {
+    let is_whole = |&it: &StateId| !cx.store.catalog.borrow().has_differences(&cx.ledger(), it);
+    let (whole, awaited): (Vec<_>, Vec<_>) =
+        awaited_states(cx, me.node).into_iter().partition(is_whole);
+    if !whole.is_empty() {
+        let blocks = whole.into_iter().map(|state| (state, Vec::new())).collect();
+        let holdings = Holdings { as_of: cx.ledger().index, blocks, ..Holdings::default() };
+        propose(&cx.peers, &Requester::CLUSTER, Command::AddReplicas(me, holdings)).await.ok();
     }
+    !awaited.is_empty()
 }
 
 /// The durable commits of which the ledger lists this node as a holder that may have differences.
