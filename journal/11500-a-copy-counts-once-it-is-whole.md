@@ -5,7 +5,7 @@ So an anchor could expire in favour of one that two flipped bits, in other recor
 
 | option | what it costs | verdict |
 |---|---|---|
-| Write every anchor whole at once | The end of every cycle waits for whole blocks on the links and disks, which [8102](8102-an-anchor-that-ends-a-run.md) removed. Tags and forks name commits that are already written, so it does not cover them | not built |
+| Write every anchor whole at once | The end of every cycle waits for whole blocks on the links and disks, which [8102](8102-an-anchor-after-the-commit.md) removed. Tags and forks name commits that are already written, so it does not cover them | not built |
 | Answer a tag or a fork only once it is whole | Only the end of a chain can be rewritten, so in a running simulation the call would wait for up to 50 iterations | not built |
 | Every holder reports every anchor | One proposal from each node for each anchor, although an anchor in the middle of a run is whole from the start | not built |
 | Receipts say whether they are for differences, and only then do the holders report | One byte in each receipt and commit. One proposal from each holder for a run's last anchor, a tag or a fork | **chosen** |

@@ -148,6 +148,7 @@ These decisions explain today's design.
 - [372](372-helpers-and-the-ledger-in-the-pool.md) Helper processes and the ledger in the memory pool
 - [410](410-the-archive.md) The archive
 - [821](821-reading-the-previous-format.md) Reading the previous format
+- [11500](11500-a-copy-counts-once-it-is-whole.md) A copy replaces another only once it is whole
 
 ## Models and kernels
 

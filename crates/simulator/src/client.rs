@@ -28,8 +28,6 @@ pub(crate) struct Clients {
     pub active: bool,
     /// Whether that workload has a client that sends bad batches and sets them aside.
     pub sets_batches_aside: bool,
-    /// Whether it has one that keeps cancelling runs.
-    pub has_impatient_one: bool,
     /// The hosts that clients have learned to avoid.
     pub shunned: Vec<HostId>,
     /// Whether an operator enlarges the disks as soon as work is refused for lack of space.

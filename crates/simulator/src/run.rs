@@ -106,9 +106,10 @@ impl World {
         self.found((0..machines).chain(extra).chain(has_witness.then_some(WITNESS_MACHINE)));
         if has_reliefs {
             self.run_at_changing_speeds();
+        } else if self.has_quick_runs {
+            self.cancel_in_quick_succession();
         }
         self.clients.sets_batches_aside = seed % 7 < 2;
-        self.clients.has_impatient_one = seed % 11 > 6;
         self.start_clients();
         let (calm, storm) = (self.between(10..5120), self.between(5000..40_000));
         self.pass(calm);

@@ -13,8 +13,8 @@ use crate::{HostId, World, model};
 const MAX_SIMULATIONS: usize = 3;
 
 /// Far enough for two anchors to follow the first.
-pub(crate) const MAX_ITERATIONS: Iteration = 130;
-pub(crate) const MAX_BATCHES: usize = 25;
+const MAX_ITERATIONS: Iteration = 130;
+const MAX_BATCHES: usize = 25;
 
 impl World {
     /// Makes a simulation and loads its initial state.
@@ -110,9 +110,6 @@ impl World {
         if self.rng.bool() {
             let caller = (!self.one_in(4)).then(|| self.clients.new_caller());
             self.run_settings_client(caller);
-        }
-        if self.clients.has_impatient_one {
-            self.start_impatient_client();
         }
         if self.clients.sets_batches_aside {
             let caller = self.clients.new_caller();
