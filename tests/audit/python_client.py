@@ -49,7 +49,7 @@ class PythonClient:
         def observe() -> dict[str, Any]:
             # The HTTP responses, with which this one is compared, omit these values.
             omitted: list[Any] = [("lifetime", None), ("is_assignment", False), ("dropped", {})]
-            omitted += [("reach", None), ("is_set_aside", False)]
+            omitted += [("reach", None), ("is_set_aside", False), ("member", None)]
             fields = dataclasses.asdict(simulation.observe(batch, id=id)).items()
             return dict(field for field in fields if field not in omitted)
 

@@ -110,6 +110,27 @@ def test_a_fork_gives_no_levels_to_a_surface_and_loses_no_probe_to_another_order
         assert list(sim.fork("wider", model=wider).probes) == ["mast"]
 
 
+def test_a_fork_that_moves_fields_keeps_its_probes_and_knows_its_assignments(cluster, name):
+    state = {"u": "f4", "v": ("f4", 2), "w": "f4", "t": "f4"}
+    sim = cluster.simulation(name, model(state), {"u": 1, "v": 2, "w": 3, "t": 4}, shape=(2, 4, 4))
+    place, probed = {"z": [0.0], "y": [1.0], "x": [1.0]}, {"some": ["u", "v", "t"], "all": None}
+    for probe, fields in probed.items():
+        sim.probe(probe, place, fields=fields)
+    ack = sim.assign({"u": 5}, id="start")
+    sim.run(2)
+    fork = sim.fork(f"{name}-wider", model=model({"new": "f4"} | state, defaults={"new": 0}))
+    last = fork.run(4).isel(z=0, y=1, x=1)
+    for probe, fields in probed.items():
+        readings = fork.probes[probe].isel(point=0)
+        assert list(readings) == (fields or list(state))
+        assert readings.iteration.values.tolist() == [3, 4]
+        assert all((readings[it][-1].values == last[it].values).all() for it in readings)
+    fork.probe("some", place, fields=probed["some"])
+    assert fork.assign({"u": 5}, id="start") == ack
+    with pytest.raises(stratus.ConflictError, match="other values"):
+        fork.assign({"new": 5}, id="start")
+
+
 def test_a_fork_with_other_fields_outlives_its_parent_and_its_cluster(tmp_path):
     other = model({"t": "f4", "new": "f4"}, defaults={"new": 5})
     with stratus.LocalCluster(nodes=2) as cluster:

@@ -186,3 +186,18 @@ def test_a_member_that_the_field_lacks_is_refused(cluster, name, member):
     sim = cluster.simulation(name, model, {"t": 0, "twin": 0}, shape=(5,))
     with pytest.raises(stratus.InvalidError, match="has the members 0 to 3"):
         sim.assign({"t": 1}, member=member)
+
+
+def test_the_reference_assigns_only_the_member_that_an_acknowledgment_names(cluster, name):
+    model = stratus.Model({"one": ("f8", 1), "u": ("f8", 3)})
+    model.aggregate(lambda cell, total: None)
+    initial, new = {"one": 1.0, "u": 1.0}, [{"u": 5.0}, {"one": 6.0, "u": 6.0}]
+    sim = cluster.simulation(name, model, initial, shape=(4, 4))
+    acks = [sim.assign(new[0], id="last", member=2), sim.assign(new[1], id="first", member=0)]
+    assert [it.member for it in acks] == [2, 0]
+    assert acks == list(sim.batches())
+    found = sim.run(1)
+    assert found.u[0, 0].values.tolist() == [6, 1, 5]
+    assert found.equals(
+        stratus.reference(model, initial, zip(acks, new, strict=True), 1, shape=(4, 4))
+    )

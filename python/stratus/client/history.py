@@ -53,6 +53,8 @@ class Ack:
     reach: tuple[int, ...] | None = None
     #: Whether it was left out after it had made the model fail. Its `lifetime` may then be 0.
     is_set_aside: bool = False
+    #: The one member that an assignment replaces, or `None` if it replaces all.
+    member: int | None = None
 
     def end(self, model_lifetime: int | None) -> float:
         """The iteration after the last that it takes part in."""

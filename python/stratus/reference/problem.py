@@ -78,7 +78,7 @@ class Problem:
         }
         for (ack, on_invalid), values in sorted(given, key=lambda it: it[0][0].sequence):
             if ack.is_assignment:
-                assigned += [] if ack.is_set_aside else [(ack, values, None)]
+                assigned += [] if ack.is_set_aside else [(ack, values, ack.member)]
                 continue
             values = source.labels.aligned_table(values, vectors.flattened(model.observation))
             values = kinds.adapted(values, list(model.kinds), described, grid, attributes)

@@ -225,5 +225,9 @@ class Publisher:
 def described(simulation: Simulation, cycle: Cycle) -> tuple[tuple[str, str], str]:
     """The digest of a cycle's analysis with the hash of its inputs, and those inputs as JSON."""
     (commit,) = simulation._commits(cycle.until, cycle.until + 1)
-    inputs = json.dumps([*map(asdict, lineage.batches_of(simulation, cycle))])
+    # This text is compared with that of the analyses that exist, which may be from release 0.3.0.
+    acks = map(asdict, lineage.batches_of(simulation, cycle))
+    inputs = json.dumps(
+        [{k: v for k, v in it.items() if (k, v) != ("member", None)} for it in acks]
+    )
     return (commit["digest"], hashlib.sha256(inputs.encode()).hexdigest()), inputs

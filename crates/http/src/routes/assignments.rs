@@ -85,15 +85,14 @@ impl Layout {
     fn of(sim: &PathSimulation, id: String, selection: &Selection) -> Result<Layout> {
         check_batch_id(&id)?;
         let (state, grid) = (&sim.definition.model.state, sim.definition.grid);
-        let Fields(spans) = named_fields(sim, selection.fields.split(','), selection.member)?;
-        let assigned = state.offsets().filter(|(_, at)| spans.iter().any(|it| it.contains(at)));
-        let schema = Schema(assigned.map(|(field, _)| field.clone()).collect());
+        let fields = named_fields(sim, selection.fields.split(','), selection.member)?;
+        let schema = Schema(fields.values(state).map(|(field, _)| field.clone()).collect());
         let bytes = grid.whole().volume() * schema.bytes();
         let least_bytes = (bytes / ENOUGH_PIECES).clamp(MIN_PIECE_BYTES, EFFICIENT_PIECE_BYTES);
         let piece_bytes = (2 * bytes / MAX_PIECES).clamp(least_bytes, MAX_PIECE_BYTES);
         let pieces = grid.tiles(piece_bytes / schema.bytes());
         let source = super::inputs::parse_hash("source", selection.source.clone())?;
-        let draft = DraftId { sim: sim.id, id, fields: Fields(spans), source };
+        let draft = DraftId { sim: sim.id, id, fields, source };
         Ok(Layout { draft, schema, pieces })
     }
 

@@ -85,8 +85,7 @@ pub(super) async fn list(
 }
 
 fn describe(sim: &PathSimulation, Recorder { probe, first, .. }: &Recorder) -> Value {
-    let variables = sim.definition.model.state.variables().into_iter();
-    let fields = variables.filter(|it| probe.fields.0.contains(&it.bytes)).map(|it| it.name);
+    let fields = probe.fields.variables(&sim.definition.model.state).into_iter().map(|it| it.name);
     json!({
         "name": probe.name,
         "first_iteration": first,

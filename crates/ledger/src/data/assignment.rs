@@ -11,24 +11,18 @@
 //! no client adds to their draft any more.
 
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Block, Digest, Field, Schema};
-use twox_hash::XxHash3_64;
+use stratus_grid::{Block, Digest, Schema};
 
 use super::disk_space::PAGE_BYTES;
 use super::settings::MAX_DRAFTS;
 use crate::{
-    Ack, Booking, Definition, Error, Format, Index, Iteration, Ledger, NewBatch, NodeId,
+    Ack, Booking, Definition, Error, Fields, Format, Index, Iteration, Ledger, NewBatch, NodeId,
     NodeIncarnation, Parcel, ParcelId, SimId, Simulation,
 };
-
-/// Some fields of the state, as ascending ranges of a cell's bytes. A piece of an assignment has
-/// only these bytes of each cell.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fields(pub Vec<Range<usize>>);
 
 /// New values for some fields of every cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,33 +92,6 @@ pub struct Confirmation {
 }
 
 impl Fields {
-    /// The size of the assigned fields of one cell.
-    pub fn bytes(&self) -> usize {
-        self.0.iter().map(Range::len).sum()
-    }
-
-    /// The types of the assigned values of a cell of `definition`, as fields with no names.
-    pub fn schema(&self, definition: &Definition) -> Schema {
-        let all = definition.model.state.offsets();
-        let assigned = all.filter(|(_, at)| self.0.iter().any(|it| it.contains(at)));
-        Schema(assigned.map(|(field, _)| Field::new("", field.dtype)).collect())
-    }
-
-    /// An error unless the ranges are in order, and are whole words of a cell of `definition`.
-    pub fn check(&self, definition: &Definition) -> Result<(), Error> {
-        let is_words = |it: &Range<usize>| !it.is_empty() && (it.start | it.end).is_multiple_of(4);
-        let is_valid = self.0.iter().all(is_words)
-            && self.0.is_sorted_by(|a, b| a.end <= b.start)
-            && self.0.last().is_some_and(|it| it.end <= definition.model.state.bytes());
-        is_valid.then_some(()).ok_or(Error::Invalid("these are not fields of the state".into()))
-    }
-
-    /// The fingerprint of an assignment to these fields, whose pieces' digests add up to `digest`.
-    pub fn fingerprint(&self, digest: Digest) -> u64 {
-        let encoded = postcard::to_stdvec(self).expect("ranges can be encoded");
-        XxHash3_64::oneshot_with_seed(digest.0, &encoded)
-    }
-
     /// The size of these fields in all cells.
     fn whole_bytes(&self, definition: &Definition) -> u64 {
         definition.grid.whole().volume() as u64 * self.bytes() as u64
@@ -137,15 +104,11 @@ impl Fields {
 }
 
 impl DraftId {
-    /// What an acknowledgment keeps, so that a share can be compared with the whole.
-    fn source_with_fields(&self) -> u64 {
-        self.fields.fingerprint(Digest(self.source))
-    }
-
     /// Whether these are the source and the fields of an assignment that is complete. One of
     /// storage format 9 has kept only its source.
-    pub fn is_source_of(&self, ack: &Ack) -> bool {
-        [self.source_with_fields(), self.source].contains(&ack.source)
+    pub fn is_source_of(&self, state: &Schema, ack: &Ack) -> bool {
+        self.fields.have_fingerprint(state, Digest(self.source), ack.source)
+            || self.source == ack.source
     }
 }
 
@@ -315,7 +278,11 @@ impl Ledger {
         let cohort = sim.cohort_for(confirmation.booking())?;
         self.check_draft(sim, &of, confirmation)?;
         self.check_room_until(sim, confirmation.room_until, [], 0)?;
-        let source = if self.format() >= Format::V10 { of.source_with_fields() } else { of.source };
+        let (definition, format) = (sim.definition.clone(), self.format());
+        let fingerprint = |digest| of.fields.fingerprint(&definition.model.state, digest, format);
+        // With the fields in it, a client that has sent only a share can be compared with the whole.
+        let source = if format >= Format::V10 { fingerprint(Digest(of.source)) } else { of.source };
+        let member = of.fields.member(&definition.model.state).filter(|_| format >= Format::V12);
         let is_since_format_11 = self.format() >= Format::V11;
         let is_movable = confirmation.at.is_none() && self.format() >= Format::V12;
         let sim = self.simulation_mut(of.sim)?;
@@ -336,9 +303,10 @@ impl Ledger {
             source,
             rows: 0,
             dropped: 0,
-            fingerprint: fields.fingerprint(pieces.values().map(|it| it.digest).sum()),
+            fingerprint: fingerprint(pieces.values().map(|it| it.digest).sum()),
             key: 0,
             is_since_format_11,
+            member,
         };
         let pieces = pieces.into_iter().map(|(block, piece)| (block, piece.parcel)).collect();
         sim.assignments.insert((cohort.first, ack.sequence), Assignment { fields, pieces }.into());

@@ -15,6 +15,7 @@ pub(crate) mod model;
 mod partial_labels;
 pub(crate) mod plan;
 mod predecessors;
+mod ranged_fingerprints;
 pub(crate) mod rivals;
 pub(crate) mod script_marks;
 mod span_charges;

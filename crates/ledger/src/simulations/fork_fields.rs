@@ -32,8 +32,8 @@ pub(crate) fn check_kept_fields(old: &Model, new: &Model) -> Result<(), Error> {
 /// A probe's fields in cells of `new`, if it has them all. Readings follow the order of the fields, so
 /// another order is an error.
 fn moved(fields: &Fields, old: &Schema, new: &Schema) -> Result<Option<Fields>, Error> {
-    let probed = old.offsets().filter(|(_, at)| fields.0.iter().any(|it| it.contains(at)));
-    let kept = probed.map(|(field, _)| new.offsets().find(|(it, _)| it.name == field.name));
+    let kept =
+        fields.values(old).map(|(field, _)| new.offsets().find(|(it, _)| it.name == field.name));
     let Some(kept) = kept.collect::<Option<Vec<_>>>() else { return Ok(None) };
     let mut ranges = Vec::<std::ops::Range<usize>>::new();
     for (field, start) in kept {

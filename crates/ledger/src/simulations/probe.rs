@@ -70,8 +70,13 @@ impl Samples {
 impl Probe {
     /// The type and the offset of each field in a cell.
     fn columns(&self, definition: &Definition) -> Vec<(Dtype, usize)> {
-        let all = definition.model.state.offsets().map(|(field, offset)| (field.dtype, offset));
-        all.filter(|(_, offset)| self.fields.0.iter().any(|it| it.contains(offset))).collect()
+        self.fields.values(&definition.model.state).map(|(it, offset)| (it.dtype, offset)).collect()
+    }
+
+    /// Whether `other` differs at most in how its fields are divided into ranges, as a fork's may.
+    fn is_like(&self, other: &Probe, definition: &Definition) -> bool {
+        self.columns(definition) == other.columns(definition)
+            && (&self.positions, &self.attributes) == (&other.positions, &other.attributes)
     }
 }
 
@@ -239,6 +244,11 @@ impl Ledger {
         let sim = self.simulation(id)?;
         match sim.recorders.iter().find(|it| it.probe.name == probe.name) {
             Some(same) if *same.probe == probe => return Ok(()),
+            Some(same)
+                if self.format() >= Format::V12 && same.probe.is_like(&probe, &sim.definition) =>
+            {
+                return Ok(());
+            }
             Some(_) => {
                 return Err(Error::Conflict(format!(
                     "a probe named {:?} exists with other positions or fields; choose another name",

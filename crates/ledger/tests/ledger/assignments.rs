@@ -57,7 +57,8 @@ fn the_parts_of_an_assignment_come_from_one_source() {
     let ack = forecast.simulation().recent_batches["forecast"];
     let is_source = |(bytes, source): (std::ops::Range<usize>, u64)| {
         let fields = Fields(Vec::from_iter([bytes]));
-        DraftId { sim: forecast.sim, id: "forecast".into(), fields, source }.is_source_of(&ack)
+        DraftId { sim: forecast.sim, id: "forecast".into(), fields, source }
+            .is_source_of(&forecast.simulation().definition.model.state, &ack)
     };
     assert_eq!([(0..4, 7), (0..4, 8), (4..8, 7)].map(is_source), [true, false, false]);
 }

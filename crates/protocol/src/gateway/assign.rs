@@ -65,16 +65,17 @@ pub(super) async fn confirm(
     sent: Confirmation,
 ) -> ClientResult {
     sent.booking().check()?;
-    let grid = lookup_or_sync(cx, |it| Ok(it.simulation(of.sim)?.definition.grid)).await?;
+    let definition = lookup_or_sync(cx, |it| Ok(it.simulation(of.sim)?.definition.clone())).await?;
+    let (grid, state) = (definition.grid, &definition.model.state);
     let Some(ack) = find_or_confirm(cx, requester, &of, &sent).await? else {
         return Ok(Response::Done);
     };
     let (first, last) = (grid.region(*sent.blocks.start()), grid.region(*sent.blocks.end()));
     // The fingerprint is of all the pieces, so a client that has sent only a part compares sources.
     let is_part = ack.is_assignment && (first.low, last.high) != ([0; 3], grid.shape());
-    let is_same = is_part && of.is_source_of(&ack);
-    let fingerprint = if is_same { ack.fingerprint } else { of.fields.fingerprint(sent.digest) };
-    acknowledge(&of.id, ack, sent.booking(), fingerprint)
+    let is_same = is_part && of.is_source_of(state, &ack)
+        || of.fields.have_fingerprint(state, sent.digest, ack.fingerprint);
+    acknowledge(&of.id, ack, sent.booking(), is_same)
 }
 
 /// The acknowledgment that has this id, or `None` if other pieces have yet to be confirmed.
