@@ -110,6 +110,7 @@ impl Forecast {
         let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
         let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
         Commit {
+            has_differences: false,
             summary,
             checks: Default::default(),
             busiest_ms: 2000,
