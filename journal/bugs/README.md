@@ -275,8 +275,10 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [7005](7005-lowered-budgets-refused-a-run.md) Budgets that were lowered for a moment refused a run for good
 - [9003](9003-a-fork-waited-behind-old-readers.md) A fork and a tag waited two minutes behind readers of old commits
 - [10001](10001-a-fourth-copy-stayed-while-a-room-was-out.md) A fourth copy stayed while a room was out
-- [10920](10920-the-simulator-damaged-every-copy-of-an-anchor.md) The simulator damaged every copy of an anchor
+- [10920](10920-the-simulator-damaged-every-copy-of-an-anchor.md) The simulator damaged every copy of an anchor *(replaced)*
 - [10921](10921-a-cancelled-rewrite-left-its-record.md) A cancelled rewrite left its record on the disk
+- [11500](11500-an-anchor-expired-before-its-successor-was-whole.md) An anchor expired before its successor was whole
+- [11516](11516-a-tag-waited-for-copies-that-nobody-made.md) A tag waited for copies that nobody was making
 
 ## Memory
 
@@ -456,6 +458,8 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11005](11005-a-fork-took-the-commit-of-a-call-that-was-given-up.md) A fork took the commit of a call that was given up
 - [11006](11006-a-second-callers-rule-ended-a-run-early.md) A second caller's rule ended a run before the first caller's batch
 - [11302](11302-a-forks-new-fields-were-not-placed-checked-or-hashed.md) A fork's new fields were not placed, checked or hashed
+- [11513](11513-a-forks-probe-gave-other-fields-readings.md) A fork's probe gave other fields' readings
+- [11514](11514-a-fork-mistook-a-repeated-assignment.md) A fork that moved fields mistook a repeated assignment
 
 ## The compiler
 
@@ -755,6 +759,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11311](11311-a-products-type-depended-on-the-data-and-a-dataarray-on-the-left-raise.md) A product's type depended on the data, and a DataArray on the left raised a bare error
 - [11510](11510-a-list-of-tags-was-read-as-times.md) A list of tags was read as a list of times
 - [11511](11511-an-index-before-an-axis-gave-another-cell.md) An index before the start of an axis gave another cell
+- [11515](11515-the-reference-assigned-every-member.md) The reference assigned every member in place of one
 
 ## Files and the filter
 
