@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import uuid
 from itertools import combinations
 
 import pytest
@@ -83,13 +82,12 @@ def test_a_probe_that_was_to_begin_well_after_the_last_commit_does_not_hide_a_ne
         cluster.archive.set(folder)
         forecast = Forecast(cluster)
         sim = forecast.sim
-        # A cancelled run leaves iterations that have started, and a probe begins after them.
-        last = 0
-        while sim.observe(rows(0), id=uuid.uuid4().hex).first_iteration == last + 1:
-            sim.run(10**6, wait=False)
-            sim.cancel()
-            last = sim.status()["committed"]
+        # The probe begins after the iterations that have started, and the cancel moves it up.
+        sim.run(10**6, wait=False)
+        sim.wait(20)
         sim.probe("old", GAUGES, ["t"])
+        sim.cancel()
+        last = sim.committed
         cluster.archive.wait()
     with local_cluster(2) as cluster:
         assert cluster.archive.restore(folder, take_over=True) == {"forecast": last}
@@ -97,7 +95,7 @@ def test_a_probe_that_was_to_begin_well_after_the_last_commit_does_not_hide_a_ne
         sim.probe("new", GAUGES, ["t"])
         sim.run(last + 10)
         assert list(sim.probes["new"].iteration) == list(range(last + 1, last + 11))
-        assert sim.probes["new"].t.equals(sim.probes["old"].t)
+        assert sim.probes["new"].t.equals(sim.probes["old"].t.sel(iteration=slice(last + 1, None)))
         cluster.archive.wait()
         before = facts(sim)
     with local_cluster(2) as cluster:
