@@ -54,6 +54,17 @@ def test_a_map_near_the_ground_still_fills_the_levels_and_any_map_a_surface():
     assert (stratus.reference(model, {"t": state.t[0]}, grid=grid).t.values == np.eye(2)).all()
 
 
+def test_a_level_is_told_by_its_units_alone_or_by_its_number():
+    grid = Grid.around(35, -97, shape=(3, 2, 2), spacing=1000)
+    grid = grid.replace(levels=[1000, 700, 500], vertical={"units": "hPa"})
+    values = xr.DataArray(np.arange(12.0).reshape(3, 2, 2), dims=("z", "y", "x"))
+    values.coords["p"] = "z", [5e4, 7e4, 1e5], {"units": "Pa"}
+    assert np.array_equal(stratus.reference(MODEL, {"t": values}, grid=grid).t, values[::-1])
+    for one in values[0], values[0].drop_vars("p").assign_coords(level=500):
+        with pytest.raises(InvalidError, match="is of the one level"):
+            stratus.reference(MODEL, {"t": one}, grid=grid)
+
+
 def test_the_earths_axes_may_be_in_kilometres():
     crs = pyproj.CRS("+proj=stere +lat_0=90 +lat_ts=60 +lon_0=0 +a=6378137 +b=6356752")
     mapping = {k: v for k, v in crs.to_cf().items() if k not in ("crs_wkt", "inverse_flattening")}

@@ -135,6 +135,23 @@ def test_the_levels_of_grid_and_the_numbers_of_cells_count_too(tmp_path):
         start(model, numbered.roll(cell=1, roll_coords=True), grid=mesh)
 
 
+def test_a_function_must_give_the_cells_of_its_box():
+    mesh, model = Mesh(NORTH, EAST), keeping({"t": "f8"})
+    state = start(model, {"t": NORTH}, grid=mesh)
+    assert np.array_equal(start(model, lambda box: {"t": state.t[box]}, grid=mesh).t, NORTH)
+    with pytest.raises(InvalidError, match="another order"):
+        start(model, lambda box: {"t": state.t[::-1][box]}, grid=mesh)
+
+
+def test_a_state_with_no_coordinate_of_levels_is_written_as_it_comes(tmp_path):
+    member = icons(
+        t=(("plev", "ncells"), HEIGHTS), plev=("plev", np.arange(5, 10), {"units": "Pa"})
+    )
+    files = saved(tmp_path, member, member)
+    files.write(start(ONE, files).isel(z=slice(None, None, -1)).drop_vars("z"))
+    assert np.array_equal(xr.load_dataset(files.paths[0]).t, HEIGHTS[::-1])
+
+
 def test_a_later_job_knows_the_marks_of_the_mesh(cluster, name, tmp_path):
     paths, grid = icon().write(tmp_path / "own")
     others, _ = icon().write(tmp_path / "other", lambda it, _: it.assign_attrs(uuidOfHGrid="other"))

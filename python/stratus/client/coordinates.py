@@ -30,7 +30,7 @@ _OWN = {
 }
 #: The names, standard names and units that identify each axis.
 _LABELS = {
-    "z": _HEIGHTS | _PRESSURES | {"level", "lev", "depth", "bottom_top"},
+    "z": _HEIGHTS | _PRESSURES | {"level", "lev", "depth", "bottom_top", "generalverticallayer"},
     "y": LATITUDES | _OWN["y"] | {"south_north"},
     "x": LONGITUDES | _OWN["x"] | {"west_east"},
 }

@@ -1,10 +1,11 @@
 """Initial or assigned cells on a mesh. They are copied once, into the order of the mesh's slots."""
 
 import contextlib
+import functools
 import math
 import os
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
@@ -108,7 +109,7 @@ def own_mesh(source: Any) -> Mesh | None:
 def _on_cells(found: Any, model: Declaration, mesh: Mesh) -> Any:
     """A source whose arrays have been placed, with their levels as y and their cells as x."""
     if not hasattr(found, "items"):
-        return found
+        return functools.partial(_checked_box, found, mesh) if callable(found) else found
     if hasattr(found, "data_vars"):
         names = [it for it in model.state if it in found.data_vars]
         kept = found[names].drop_vars(found.coords, errors="ignore")
@@ -127,6 +128,19 @@ def _on_cells(found: Any, model: Declaration, mesh: Mesh) -> Any:
         if hasattr(field, "coords") and field.ndim and name in model.state:
             plain |= _placed({name: field}, field.to_dataset(name="_"), model, mesh)
     return plain
+
+
+def _checked_box(function: Callable[..., Any], mesh: Mesh, *box: slice) -> Any:
+    """What a function gives for a box. Any centres that it has must be those of the box's cells."""
+    found, cells = function(*box), mesh._cells
+    domain = Domain(
+        None, cells=cells._replace(degrees=cells.degrees[box[-1]], marks={}, heights=None)
+    )
+    for name, field in found.items() if isinstance(found, Mapping) else ():
+        # A box of one cell has no dimension by which its centres could be told.
+        if hasattr(field, "coords") and box[-1].stop - box[-1].start > 1:
+            placed(name, field, domain)
+    return found
 
 
 def _placed(arrays: dict[str, Any], dataset: Any, model: Declaration, mesh: Mesh) -> dict[str, Any]:

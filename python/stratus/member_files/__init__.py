@@ -86,11 +86,13 @@ class MemberFiles:
 
     def _on(self, mesh: Mesh) -> "MemberFiles":
         """The same files, whose fields are read into this mesh's slots."""
-        bound = self._with_cells(Domain.of(mesh), mesh._edges)
+        bound = self._with_cells(
+            Domain.of(mesh), mesh.shape[0] if mesh.shape[1:] else 0, mesh._edges
+        )
         bound._mesh = mesh
         return bound
 
-    def _with_cells(self, domain: Domain, edges: Any) -> "MemberFiles":
+    def _with_cells(self, domain: Domain, level_count: int, edges: Any) -> "MemberFiles":
         """The same files, which must have these cells, as must the mesh that they were given."""
         if not self._mesh_sources and not self._is_on_a_mesh():
             raise InvalidError(f"{self._label(0)} is not on a mesh, but the simulation is.")
@@ -107,8 +109,7 @@ class MemberFiles:
             if vertical and vertical.column and own.heights is not None:
                 vertical = replace(vertical, alias=vertical.alias or own._vertical.alias)
         bound = copy.copy(self)
-        count = len(vertical.values) if vertical and vertical.values is not None else 0
-        bound._ensemble = Ensemble(cells.degrees, count, None, edges)
+        bound._ensemble = Ensemble(cells.degrees, level_count, None, edges)
         bound._domain = replace(domain, cells=cells, vertical=vertical)
         return bound
 
@@ -184,7 +185,7 @@ class MemberFiles:
             )
         units = places.stated_units({it: state[it].attrs for it in names}, "the state's is in")
         if PLACES_ATTRIBUTE in state.attrs or self._mesh_sources or self._is_on_a_mesh():
-            bound = self._with_cells(states.on_a_mesh(state), None)
+            bound = self._with_cells(states.on_a_mesh(state), state.sizes.get("z", 0), None)
             fixed, periodic = bound._fixed_faces(names, units), {state["latitude"].dims[0]: False}
             assert bound._ensemble is not None
             bound._ensemble.ground = bound._ground()

@@ -80,10 +80,11 @@ class Vertical:
         """The levels of a commit's Dataset, which may have lost some of its labels and fields."""
         if "z" not in state.dims:
             return None
+        if "z" not in state.coords:
+            return cls(None)
         z, heights = state["z"], state.get("height")
         found = cls.of_values(z.values, z.attrs)
-        is_counted = z.attrs.get("standard_name") == "model_level_number"
-        if "z" in state.coords and not is_counted:
+        if z.attrs.get("standard_name") != "model_level_number":
             return replace(found, takes_any_numbers=found._kind == "number")
 
         def column() -> np.ndarray | None:
@@ -118,7 +119,7 @@ class Vertical:
         others = [
             it
             for key, it in array.coords.items()
-            if it.dims == ("z",) and key != "z" and axes_named(it) == ["z"]
+            if it.dims == ("z",) and key != "z" and (axes_named(it) == ["z"] or is_pressure(it))
         ]
         if self.values is None:
             return AS_IT_IS
@@ -135,12 +136,16 @@ class Vertical:
     def check_spread(self, name: str, array: Any, side: slice = AS_IT_IS) -> None:
         """Raises if an array with no levels, which stands for all of them, is of one level."""
         for key, it in array.coords.items() if array.ndim else ():
-            if it.ndim or axes_named(it) != ["z"] or str(key).startswith(("origin_", "radar_")):
+            if it.ndim or str(key).startswith(("origin_", "radar_")):
                 continue
+            if axes_named(it) != ["z"] and not (is_pressure(it) and self._kind == "pressure"):
+                continue
+            # cfgrib gives the level 0 to a field that has none.
+            is_numbered = _kind(it) == "number" and it.values != 0
             if self.values is not None and len(self.values[side]) == 1:
                 if self._is_like(it):
                     self._order_of_values(name, it.expand_dims("level"), side)
-            elif _kind(it) in ("pressure", "altitude", self._kind):
+            elif is_numbered or _kind(it) in ("pressure", "altitude", self._kind):
                 label = it.attrs.get("original_name", key)
                 raise InvalidError(
                     f"Field `{name}` is of the one level {label} = {it.values}, but would fill all "
