@@ -123,6 +123,18 @@ def test_commits_of_a_faulty_machine_are_in_doubt_and_a_fork_goes_on(cluster, tm
     assert faulty(cluster) == []
 
 
+def test_go_on_keeps_the_stop_rule_and_its_first_commit(cluster):
+    sim, sent, wrong = start(cluster, reports=True)
+    spoil_the_compiled_model(wrong)
+    with pytest.raises(stratus.ModelError, match="has computed wrong"):
+        sim.run(300, stop=stratus.Below("rows", 1e9), after=99)
+    command(cluster, "go-on", "forecast", "mended")
+    mended = cluster.open("mended")
+    mended.wait(100)
+    assert (mended.status()["until"], mended.status()["stopped_at"]) == (100, 100)
+    assert_same_bits(mended.read(), CASE.expected(decaying(), sent, 100))
+
+
 def check_that_reports_are_in_doubt(sim, doubt):
     for read in sim.statistics, lambda: sim.probes["mast"]:
         with pytest.warns(stratus.DoubtfulCommitWarning):

@@ -170,9 +170,11 @@ def go_on(cluster: Cluster, name: str, new_name: str) -> None:
     new, status = old.go_on(new_name), old.status()
     first, last = status["doubt"]["first"], status["committed"]
     click.echo(f"{new_name} goes on from iteration {first - 1}, with the same batches.")
-    if (until := new.status()["until"]) < last:
-        click.echo(f"It stops at {until}. The cycling service makes the later forecasts again.")
-    new.wait(last := min(last, until))
+    # The run may end sooner, and with a stop rule that is known only when it does.
+    while (now := new.status())["committed"] < (last := min(last, now["until"])):
+        new.wait(now["committed"] + 1)
+    if last < status["committed"] and now["stopped_at"] is None:
+        click.echo(f"It stops at {last}. The cycling service makes the later forecasts again.")
     commits = zip(old._commits(first, last + 1), new._commits(first, last + 1), strict=True)
     if wrong := [it["iteration"] for it, again in commits if it["digest"] != again["digest"]]:
         click.echo(f"{len(wrong)} commits of {name} were wrong. The first was {wrong[0]}.")

@@ -27,6 +27,15 @@ impl Simulation {
         self.definition.retention.div_ceil(ANCHOR_INTERVAL) + 1
     }
 
+    /// How many more anchors it has, at most, during a run to `until`. If all are kept, one counts.
+    pub(crate) fn anchors_added_by(&self, until: Iteration) -> u64 {
+        let most = match self.definition.retention {
+            FOR_EVER => 1,
+            _ => self.retained_anchors().saturating_sub(self.anchors.len() as u64),
+        };
+        (until / ANCHOR_INTERVAL).saturating_sub(self.newest() / ANCHOR_INTERVAL).min(most)
+    }
+
     /// One copy of the checkpoints that stay until the owner changes the simulation.
     pub(super) fn retained_checkpoint_bytes(&self) -> u64 {
         let anchors = self.retained_anchors().min(self.anchors.len() as u64);
@@ -109,12 +118,7 @@ impl Ledger {
         until: Iteration,
     ) -> Result<(), Error> {
         let Some(newest) = sim.committed else { return Ok(()) };
-        let most_anchors = match sim.definition.retention {
-            FOR_EVER => 1,
-            _ => sim.retained_anchors().saturating_sub(sim.anchors.len() as u64),
-        };
-        let anchors =
-            (until / ANCHOR_INTERVAL).saturating_sub(newest / ANCHOR_INTERVAL).min(most_anchors);
+        let anchors = sim.anchors_added_by(until);
         let has_multiple = sim.multiples_through(until) > sim.multiples_through(newest);
         let bytes = anchors.max(has_multiple.into()).saturating_mul(sim.commit_bytes());
         let (work, advice) =
@@ -211,7 +215,7 @@ impl Ledger {
             return self.check_space(bytes);
         }
         if !self.has_space_for_readings(sim) {
-            let commits = sim.until.saturating_sub(sim.committed.unwrap_or(0)).min(ANCHOR_INTERVAL);
+            let commits = sim.until.saturating_sub(sim.newest()).min(ANCHOR_INTERVAL);
             return self.check_space(bytes + commits * sim.sealed_reading_bytes() / MAX_COPIES);
         }
         let adds_only_readings = sim.is_exchanged(checkpoint) && !sim.is_pinned(checkpoint);
@@ -227,7 +231,7 @@ impl Ledger {
     ) -> Result<(), Error> {
         let opened = self.head(sim.id).map_or(0, |(_, head)| head.opened()).max(sim.started);
         let last = until.min((opened + 1).next_multiple_of(ANCHOR_INTERVAL) - 1);
-        let commits = last.saturating_sub(sim.committed.unwrap_or(0));
+        let commits = last.saturating_sub(sim.newest());
         match commits * sim.sealed_reading_bytes() / MAX_COPIES {
             0 => Ok(()),
             _ if self.format() < Format::V11 || sim.restoring.is_some() => Ok(()),
@@ -248,8 +252,7 @@ impl Ledger {
         let coming = ANCHOR_INTERVAL * sim.sealed_reading_bytes();
         let excess = (reserved.saturating_add(coming) - unneeded).saturating_sub(usable);
         let first = sim.recorders.iter().map(|it| it.first).min().unwrap_or(0);
-        let recorded =
-            sim.committed.unwrap_or(0).saturating_sub(first) * sim.sealed_reading_bytes();
+        let recorded = sim.newest().saturating_sub(first) * sim.sealed_reading_bytes();
         let most = usable / SLACK_DIVISOR / 2;
         let fits_after_expiry = || {
             let commits =

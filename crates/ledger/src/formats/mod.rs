@@ -200,12 +200,21 @@ impl Ledger {
                 }
                 Format::V11 => {
                     self.keep_older_inputs_first();
+                    self.note_loaded_commits();
                     Format::V12
                 }
                 Format::V12 => unreachable!("no format is later"),
             };
             self.locate_members();
             self.recount_in_full();
+        }
+    }
+
+    fn note_loaded_commits(&mut self) {
+        let loading = self.simulations.values().filter(|sim| sim.committed.is_none());
+        for id in Vec::from_iter(loading.map(|sim| sim.id)) {
+            let sim = self.simulations.get_mut(&id).expect("it was just listed");
+            sim.note_loaded_commit(Format::V12);
         }
     }
 

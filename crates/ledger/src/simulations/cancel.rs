@@ -9,6 +9,7 @@ impl Ledger {
         if sim.restoring.is_some() {
             return Ok(());
         }
+        sim.ruled_run.take_if(|_| sim.committed < Some(sim.until));
         sim.until = sim.committed.unwrap_or(sim.base.iteration);
         sim.stop_rule = None;
         sim.release_unwanted_records();

@@ -114,6 +114,7 @@ impl Ledger {
         (child.committed, child.blocks) = (shares_blocks.then_some(from), parent.blocks);
         child.origin = Some(origin.naming_commit(names_commit));
         child.birth = self.birth();
+        child.note_loaded_commit(self.format());
         child.verification = parent.verification.through(from);
         let own_file = |inherited| module.map_or(inherited, NewFile::disk_bytes);
         child.module_file_bytes = parent.module_file_bytes.map(own_file);

@@ -62,6 +62,7 @@ impl Ledger {
                 (plan.assignments.len() as u64, Some(module.disk_bytes()));
         }
         (sim.birth, sim.gives_way) = (self.birth(), is_copy && self.format() >= Format::V11);
+        sim.note_loaded_commit(self.format());
         restore.map(|restore| sim.begin_restore(restore)).transpose()?;
         sim.recount();
         if needs_quota {

@@ -15,6 +15,17 @@ pub struct StopRule {
     pub below: f64,
 }
 
+/// A run with a stop rule, as it was asked for. A fork that replaces its simulation repeats it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RuledRun {
+    /// The rule.
+    pub rule: StopRule,
+    /// The first commit that may meet it.
+    pub from: Iteration,
+    /// Where the run ends if no commit does.
+    pub until: Iteration,
+}
+
 impl Simulation {
     /// Whether a commit with this summary meets the simulation's stop rule.
     pub(crate) fn stops_at(&self, summary: &Summary) -> bool {
@@ -95,7 +106,7 @@ impl Ledger {
     ) -> Result<Iteration, Error> {
         let sim = self.simulation(id)?;
         sim.check_rule(rule)?;
-        let newest = sim.committed.unwrap_or(0);
+        let newest = sim.newest();
         // The first commit has statistics only if it was restored.
         let record = sim.history.get(&newest).filter(|it| !it.summary.statistics.is_empty());
         let new_input = sim.last_new_input(newest);
@@ -144,7 +155,7 @@ impl Ledger {
         if after >= until {
             return Err(Error::Invalid(format!("no commit after {after} comes by {until}")));
         }
-        let (first, newest) = (after.max(sim.first_commit) + 1, sim.committed.unwrap_or(0));
+        let (first, newest) = (after.max(sim.first_commit) + 1, sim.newest());
         let listed = sim.history.range(first..).take_while(|&(&k, _)| k <= until);
         // The ledger lists the recent commits with no gap, and of the older ones only a few.
         let mut unchecked = first;
@@ -177,7 +188,7 @@ impl Ledger {
         stop_from: Iteration,
     ) -> Result<(), Error> {
         let sim = self.simulation(id)?;
-        let newest = sim.committed.unwrap_or(0);
+        let newest = sim.newest();
         // Otherwise the rule would end somebody else's run, at a commit that depends on timing.
         if newest < sim.until.min(until) && sim.stop_rule != Some(rule) && sim.failure.is_none() {
             return Err(Error::Conflict(format!(
@@ -186,6 +197,9 @@ impl Ledger {
                 sim.name, sim.until
             )));
         }
+        let under_way = sim.ruled_run.filter(|_| sim.stop_rule == Some(rule));
+        let from = stop_from.max(under_way.map_or(newest, |it| it.from));
+        let is_format_12 = self.format() >= Format::V12;
         self.run_until(id, until, false)?;
         if self.format() >= Format::V10 {
             let sim = self.simulation_mut(id)?;
@@ -196,6 +210,7 @@ impl Ledger {
         (sim.stopped_at, sim.met_rule) = (None, None);
         if newest < until {
             (sim.stop_rule, sim.stop_from) = (Some(rule), stop_from);
+            sim.ruled_run = is_format_12.then_some(RuledRun { rule, from, until: sim.until });
         }
         Ok(())
     }

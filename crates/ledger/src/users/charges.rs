@@ -158,7 +158,7 @@ impl Simulation {
     /// The charge for disk without the far part of a run: the records of coming commits, the anchors
     /// beyond a usual retention from now, and the multiples of `keep_every` after the next.
     pub(super) fn near_disk_bytes(&self) -> u64 {
-        let (newest, definition) = (self.committed.unwrap_or(0), &self.definition);
+        let (newest, definition) = (self.newest(), &self.definition);
         let ahead = |commits| newest.saturating_add(commits).min(self.until);
         let retained = self.retained_commits(ahead(MAX_RESERVED_RETENTION), definition.retention);
         let multiples = self.multiples_through(ahead(definition.keep_every.unwrap_or(0)));
@@ -209,18 +209,18 @@ impl Simulation {
 
     /// The disk that is charged for the records of commits that are yet to be made.
     fn reserved_bytes(&self) -> u64 {
-        self.record_bytes(self.committed.unwrap_or(0)..self.reserved_end())
+        self.record_bytes(self.newest()..self.reserved_end())
     }
 
     /// The simulation is charged for the records of the commits before this one.
     pub(super) fn reserved_end(&self) -> Iteration {
-        self.reserved_until.max(self.committed.unwrap_or(0))
+        self.reserved_until.max(self.newest())
     }
 
     /// The commits whose records must yet be reserved for a run to `until`: the next few, and all
     /// that this `retention` keeps. A run may have no end, so the others are reserved as it goes.
     pub(super) fn records_to_reserve(&self, until: Iteration, retention: u64) -> Range<Iteration> {
-        let ahead = self.committed.unwrap_or(0).saturating_add(RESERVED_COMMITS);
+        let ahead = self.newest().saturating_add(RESERVED_COMMITS);
         let end = ahead.max(self.oldest().saturating_add(retention)).min(until);
         self.reserved_end()..end.max(self.reserved_end())
     }

@@ -1,7 +1,7 @@
 //! What ordinary users leave to each other, and to the forecast.
 
-use stratus_grid::Grid;
-use stratus_ledger::{Applied, Command, Definition, Error, Role, Token};
+use stratus_grid::{Dtype, Field, Grid};
+use stratus_ledger::{Applied, Command, Definition, Error, Fork, Role, Token};
 
 use crate::age::Forecast;
 
@@ -61,4 +61,22 @@ fn users_small_batches_leave_room_for_the_forecasts_after_a_small_node_has_joine
     assert!(send(&mut it, 8200).is_err());
     it.sim = forecast;
     assert_eq!((0..).take_while(|&number| send(&mut it, number).is_ok()).count(), 2048);
+}
+
+#[test]
+fn a_forecasts_fork_that_is_still_loading_takes_only_its_own_size_from_the_pool() {
+    let mut it = Forecast::new(1);
+    it.sim = it.create("kept", |it| it.keep_every = Some(50));
+    (0..5).for_each(|_| it.cycle(0));
+    let (parent, mut definition) = (it.sim, (*it.simulation().definition).clone());
+    definition.model.state.0.push(Field::new("u", Dtype::F4));
+    let (name, without) = ("wider".into(), Vec::new());
+    let fork = Fork { parent, iteration: 250, name, without, later_batches: false, definition };
+    let module = Some(it.file());
+    it.cluster.command(Command::Fork(fork.into(), Vec::new(), module)).unwrap();
+    assert_eq!(it.cluster.ledger().named("wider").unwrap().committed, None);
+
+    let sim = it.create("endless", |it| it.keep_every = Some(1));
+    it.cluster.command(Command::Run { sim, until: 1 << 40 }).unwrap();
+    it.define("hers", |it| (it.owner, it.priority) = ("ada".into(), 0)).unwrap();
 }

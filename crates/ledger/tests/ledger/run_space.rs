@@ -54,6 +54,24 @@ fn a_run_whose_retained_anchors_can_never_fit_is_refused() {
 }
 
 #[test]
+fn a_batch_that_asks_for_room_leaves_it_for_the_anchor_of_a_short_retention() {
+    let mut it = Forecast::new(1);
+    it.sim = experiment(&mut it, "large");
+    it.cluster.command(Command::SetRetention { sim: it.sim, retention: 30 }).unwrap();
+    leave_room(&mut it, STATE_BYTES * 3 / 2);
+    let is_taken = |number: &u64| {
+        let mut batch = it.record(number.to_string(), *number);
+        let Command::AddParcel(manifest) = &mut batch else { panic!() };
+        manifest.booking.room_until = Some(60);
+        it.cluster.command(batch).is_ok()
+    };
+    assert!((0..100).take_while(is_taken).count() > 0);
+    let sim = it.sim;
+    run(&mut it, sim, 60).unwrap();
+    assert!(may_reach_anchor(&it, sim));
+}
+
+#[test]
 fn of_two_runs_with_room_for_one_anchor_the_first_goes_on_and_so_does_the_forecast() {
     let mut it = Forecast::new(1);
     let sims = ["a", "b"].map(|name| experiment(&mut it, name));
