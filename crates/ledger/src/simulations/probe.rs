@@ -187,7 +187,7 @@ impl Simulation {
     }
 
     /// Whether the run has to wait for readings to be sealed.
-    pub(crate) fn is_sealing_behind(&self) -> bool {
+    pub fn is_sealing_behind(&self) -> bool {
         self.unsealed_reading_bytes() >= MAX_UNSEALED_BYTES
     }
 

@@ -73,3 +73,24 @@ fn readings_survive_the_loss_of_each_node_in_turn_and_then_of_all() {
         assert!(matches!(page, Ok(Response::Readings(page)) if page.items.len() == 75));
     });
 }
+
+#[test]
+fn the_status_says_that_a_run_waits_for_its_readings_to_be_stored() {
+    let mut scene = Scene::new(1, 4, |_| {});
+    let (sim, simulation) = (scene.sim, scene.simulation().clone());
+    let Request::AddProbe { mut probe, .. } = scene.world.new_probe(&simulation) else { panic!() };
+    probe.fields.0.truncate(1);
+    probe.positions = vec![[0.0; 3]; 1 << 15];
+    scene.world.call(Request::AddProbe { sim, probe }).unwrap();
+    for _ in 0..2 {
+        let victim = scene.follower();
+        scene.world.kill(victim);
+        scene.world.pass(120 * SECOND);
+    }
+    scene.start_running(49);
+    scene.world.until("it stops", |it| it.ledger().simulations[&sim].is_sealing_behind());
+    scene.world.pass(20 * SECOND);
+    let Ok(Response::Status(status)) = scene.world.call(Request::Status) else { panic!() };
+    let holdup = status.simulations.into_iter().find_map(|it| it.holdup).unwrap();
+    assert!(holdup.why.contains("readings must first be stored on 3 machines"), "{}", holdup.why);
+}
