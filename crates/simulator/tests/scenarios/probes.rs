@@ -82,8 +82,7 @@ fn the_status_says_that_a_run_waits_for_its_readings_to_be_stored() {
     probe.fields.0.truncate(1);
     probe.positions = vec![[0.0; 3]; 1 << 15];
     scene.world.call(Request::AddProbe { sim, probe }).unwrap();
-    for _ in 0..2 {
-        let victim = scene.follower();
+    for victim in [scene.follower(), scene.last_follower()] {
         scene.world.kill(victim);
         scene.world.pass(120 * SECOND);
     }
