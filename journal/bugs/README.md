@@ -277,6 +277,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [10001](10001-a-fourth-copy-stayed-while-a-room-was-out.md) A fourth copy stayed while a room was out
 - [10920](10920-the-simulator-damaged-every-copy-of-an-anchor.md) The simulator damaged every copy of an anchor *(replaced)*
 - [10921](10921-a-cancelled-rewrite-left-its-record.md) A cancelled rewrite left its record on the disk
+- [11008](11008-room-until-forgot-an-anchor.md) `room_until` took batches that left no room for the run
 - [11500](11500-an-anchor-expired-before-its-successor-was-whole.md) An anchor expired before its successor was whole
 - [11516](11516-a-tag-waited-for-copies-that-nobody-made.md) A tag waited for copies that nobody was making
 
@@ -430,6 +431,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [7703](7703-a-backup-revived-revoked-tokens.md) A backup, a rescue or a restore brought back revoked tokens
 - [7901](7901-a-revocation-that-the-archive-never-got.md) A cluster that has lost its archive confirms a revocation, and a restore undoes it
 - [7904](7904-a-token-that-an-earlier-release-revoked.md) A token that 7741e765 revoked comes back with a backup
+- [11007](11007-a-loading-fork-filled-the-pool.md) A fork that was loading counted as 2^64 bytes of the pool
 - [11410](11410-a-revoked-token-got-the-services-metrics.md) A revoked token got the service's metrics
 
 ## Forks and failed models
@@ -457,6 +459,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11004](11004-input-and-probes-stayed-behind.md) Input and probes stayed behind when iterations started anew
 - [11005](11005-a-fork-took-the-commit-of-a-call-that-was-given-up.md) A fork took the commit of a call that was given up
 - [11006](11006-a-second-callers-rule-ended-a-run-early.md) A second caller's rule ended a run before the first caller's batch
+- [11009](11009-go-on-forgot-the-stop-rule.md) `go-on` forgot the stop rule
 - [11302](11302-a-forks-new-fields-were-not-placed-checked-or-hashed.md) A fork's new fields were not placed, checked or hashed
 - [11513](11513-a-forks-probe-gave-other-fields-readings.md) A fork's probe gave other fields' readings
 - [11514](11514-a-fork-mistook-a-repeated-assignment.md) A fork that moved fields mistook a repeated assignment
