@@ -1,6 +1,7 @@
 """Everything that Stratus raises. Each message says what was wrong and what to do."""
 
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 
@@ -35,10 +36,6 @@ class DoubtfulCommitWarning(UserWarning):
     """A commit may have wrong cells, because a machine that computed it has proved faulty."""
 
 
-class EqualTableWarning(UserWarning):
-    """A table with no id equals another for the same iteration, and the two count once."""
-
-
 class RoundingWarning(UserWarning):
     """Rounding values to a `Sum`'s quantum changes some cell by more than 0.1%."""
 
@@ -60,6 +57,9 @@ class InvalidError(Error, ValueError):
 
 class ConflictError(Error):
     """A name or a batch id is already in use for something else. Nothing changed."""
+
+    #: For `ingest`: the files that `if_equal` must name.
+    files: Sequence[Path] = ()
 
 
 class NotFoundError(Error, LookupError):

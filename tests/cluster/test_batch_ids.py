@@ -1,12 +1,10 @@
 """Each row counts once, however it is encoded or divided, and other tables count too."""
 
 import contextlib
-import datetime
 import itertools
 import os
 import subprocess
 import sys
-import types
 from functools import partial
 
 import numpy as np
@@ -26,8 +24,6 @@ from stratus.client.sending import Sender
 from stratus.client.table_files import InputFile
 from stratus.client.transport import segment
 
-pytestmark = pytest.mark.filterwarnings("ignore::stratus.EqualTableWarning")
-
 SHAPE = (2, 4, 4)
 JOB = f"""
 import stratus
@@ -46,15 +42,11 @@ def rows(count, t=0):
     return pa.table({"z": ones, "y": ones, "x": ones, "t": np.arange(count, dtype="f4") + t})
 
 
-def report(time):
-    return pd.DataFrame({"time": [pd.Timestamp(time)], "z": 1.0, "y": 1.0, "x": 1.0, "t": 0.25})
-
-
 def counted(simulation):
     return sum(ack.rows for ack in simulation.batches())
 
 
-def test_the_same_rows_get_one_default_id_in_any_form(simulation, tmp_path):
+def test_the_same_rows_under_one_id_count_once_in_any_form(simulation, tmp_path):
     times = pd.date_range("2026-05-01", periods=1001, freq="s", unit="s")
     frame = rows(1001).to_pandas().assign(site="KTLX", time=times)
     table = pa.Table.from_pandas(frame)
@@ -71,55 +63,7 @@ def test_the_same_rows_get_one_default_id_in_any_form(simulation, tmp_path):
         xr.Dataset({name: ("row", column.to_numpy()) for name, column in frame.items()}),
         tmp_path / "table.parquet",
     ]
-    assert {simulation.observe(form).sequence for form in forms} == {0}
-
-
-def test_the_default_id_never_changes(simulation):
-    assert (
-        simulation.observe(report("2026-05-01").assign(site="a")).id
-        == "rows-ad63ff64f8fb47f23badc82b83f63504"
-    )
-
-
-def test_tables_that_differ_only_where_the_model_does_not_look_all_count(simulation):
-    plain = report("2026-05-01").drop(columns="time")
-    dataset = xr.Dataset({name: ("row", column.to_numpy()) for name, column in plain.items()})
-    tables = [
-        *(report(time) for time in ("2026-05-02", "2026-05-03")),
-        *(report(time).set_index("time") for time in ("2026-05-04", "2026-05-05")),
-        *(dataset.assign_coords(time=np.datetime64(t)) for t in ("2026-05-06", "2026-05-07")),
-        *(plain.assign(serial=2**60 + n) for n in range(2)),
-        *(xr.Dataset({"t": (list("zyx"), np.ones(shape))}) for shape in [(1, 1, 4), (1, 4, 1)]),
-        *(dict(plain) | {"site": site} for site in ("a", "b")),
-    ]
-    assert [simulation.observe(table).sequence for table in tables] == list(range(len(tables)))
-    with pytest.raises(stratus.InvalidError, match="Give the batch an `id`"):
-        simulation.observe(dict(plain) | {"source": [object()]})
-
-
-@pytest.mark.parametrize(
-    "column",
-    [
-        lambda n: pd.Series([2**60 + n, None], dtype="Int64"),
-        lambda n: pd.Series([2**60 + n, None], dtype="category"),
-        lambda n: [2**60 + n, np.nan],
-        lambda n: pd.Series([pd.Timestamp(2026, 5, 1, nanosecond=n, tz="UTC")] * 2),
-        lambda n: [datetime.date(2026, 5, 1), datetime.datetime(2026, 5, 1, n)],
-        lambda n: pa.array([n, n], pa.time64("ns")),
-        lambda n: xr.DataArray([0, 1], attrs={"units": f"hours since 2026-05-0{n + 1}"}),
-    ],
-)
-def test_no_conversion_hides_a_difference_between_two_tables(simulation, column):
-    tables = [rows(2).to_pydict() | {"time": column(n)} for n in (0, 1, 0)]
-    assert [simulation.observe(table).sequence for table in tables] == [0, 1, 0]
-
-
-def test_an_index_that_pandas_stores_as_a_range_tells_tables_apart(simulation, tmp_path):
-    for n in range(2):
-        frame = rows(2).to_pandas().set_axis(pd.RangeIndex(n, n + 2, name="hour"))
-        frame.to_parquet(path := tmp_path / "table.parquet")
-        forms = path, pa.Table.from_pandas(frame), frame
-        assert {simulation.observe(form).sequence for form in forms} == {n}
+    assert {simulation.observe(form, "scan").sequence for form in forms} == {0}
 
 
 def write_uneven(path):
@@ -215,8 +159,9 @@ def test_a_file_that_has_grown_or_changed_is_a_conflict(simulation, tmp_path):
     simulation.ingest(tmp_path, batch_rows=400)
     for table in rows(900), rows(300, t=1):
         pq.write_table(table, tmp_path / "a.parquet")
-        with pytest.raises(stratus.ConflictError, match=r"a\.parquet"):
-            simulation.ingest(tmp_path, batch_rows=400)
+        for answers in {}, {tmp_path / "a.parquet": "same"}:
+            with pytest.raises(stratus.ConflictError, match=r"a\.parquet"):
+                simulation.ingest(tmp_path, batch_rows=500, if_equal=answers)
     assert counted(simulation) == 300
 
 
@@ -270,7 +215,7 @@ def test_a_bad_file_is_named_and_does_not_stop_later_cycles(cluster, name, tmp_p
 
     assert cycle("a.parquet", 0) == (0, False, 1)
     assert cycle("bad.parquet", np.nan) == (1, True, 1)
-    assert cycle("c.parquet", 0) == (1, True, 2)
+    assert cycle("c.parquet", 1) == (1, True, 2)
 
 
 def test_every_node_finds_a_batch_as_soon_as_it_is_acknowledged(cluster, simulation):
@@ -294,7 +239,7 @@ def test_a_column_that_the_model_does_not_name_need_not_be_decodable(cluster, na
     simulation = cluster.simulation(name, nudging(), {"t": 0}, shape=(2, 2, 2))
     row = {key: [1.0, 1.0] for key in ("z", "y", "x", *nudging().observation)}
     sequences = [simulation.observe(row | {"notes": notes(n)}).sequence for n in (3, 4, 3)]
-    assert sequences == [0, 1, 0]
+    assert sequences == [0, 1, 2]
 
 
 @pytest.mark.parametrize(
@@ -334,10 +279,7 @@ def test_a_file_whose_bad_rows_were_dropped_is_divided_as_it_was(simulation, tmp
     assert counted(simulation) == 900
 
 
-def test_a_booking_is_part_of_the_default_id_and_of_a_files_identity(simulation, tmp_path):
-    bookings = [{}, {"at": 2}, {"at": 3}, {"at": 3, "lifetime": 2}]
-    sequences = [simulation.observe(rows(1), **it).sequence for it in bookings * 2]
-    assert sequences == [0, 1, 2, 3] * 2
+def test_a_booking_is_part_of_a_files_identity(simulation, tmp_path):
     pq.write_table(rows(1000), path := tmp_path / "a.parquet")
     acks = simulation.ingest(path, batch_rows=400, at=5, lifetime=2)
     assert [(ack.first_iteration, ack.lifetime) for ack in acks] == [(5, 2)] * 3
@@ -353,28 +295,6 @@ def test_a_proxy_that_drops_the_agent_does_not_make_this_client_old(
     pq.write_table(rows(1000), tmp_path / "a.parquet")
     simulation.ingest(tmp_path, batch_rows=400)
     assert counted(simulation) == 1000
-
-
-def test_the_labels_of_a_dicts_columns_tell_tables_apart(simulation):
-    for n, time in enumerate(["2026-05-01", "2026-05-02"]):
-        frame = report(time).set_index("time")
-        forms = dict(frame), dict(frame.to_xarray()), frame, dict(frame.reset_index())
-        assert {simulation.observe(form).sequence for form in forms} == {n}
-
-
-@pytest.mark.parametrize(
-    "table",
-    [
-        lambda n: dict(rows(1).to_pandas().to_xarray().assign_coords(hour=n)),
-        lambda n: rows(1).to_pandas().set_axis(pd.Index([n + 5], name="t")),
-        lambda n: pa.table(rows(1).to_pandas().set_axis(pd.RangeIndex(n + 5, n + 6, name="t"))),
-        lambda n: (
-            rows(1).to_pydict() | {"time": xr.DataArray([0], attrs={"units": b"s since %d" % n})}
-        ),
-    ],
-)
-def test_no_label_is_left_out_of_the_default_id(simulation, table):
-    assert [simulation.observe(table(n)).sequence for n in (0, 1, 0)] == [0, 1, 0]
 
 
 def test_another_file_of_the_same_name_fills_no_gap(simulation, tmp_path):
@@ -398,28 +318,6 @@ def before_first_call(monkeypatch, owner, method, action):
         return original(*arguments)
 
     monkeypatch.setattr(owner, method, overtaken)
-
-
-@pytest.mark.parametrize(
-    "table",
-    [
-        lambda n: rows(1).to_pandas().set_axis(pd.interval_range(n, periods=1)),
-        lambda n: rows(1).to_pandas().set_axis(pd.interval_range(0, 1, closed=("left", "both")[n])),
-        lambda n: pa.table(rows(1).to_pandas().assign(bin=pd.cut([0.5], [0, 1], right=bool(n)))),
-        lambda n: rows(1).to_pandas().assign(of=pd.Period("2026Q1", ("Q-DEC", "Q-JUN")[n])),
-        lambda n: pa.table(rows(1).to_pandas().set_axis(pd.CategoricalIndex([f"site {n}"]))),
-        lambda n: types.MappingProxyType(dict(report(f"2026-05-0{n + 1}").set_index("time"))),
-        lambda n: pd.concat([rows(2).to_pandas()], keys=[n]),
-        lambda n: dict(pd.concat([rows(2).to_pandas()], keys=[n])),
-        lambda n: pa.table(pd.concat([report("2026-05-01").set_index("time")], keys=[n])),
-        lambda n: pa.table(
-            pd.concat([rows(2).to_pandas()], keys=[(1, n)])
-        ).replace_schema_metadata(),
-        lambda n: rows(1).to_pandas().assign(time=pd.PeriodIndex.from_ordinals([9], freq="MD"[n])),
-    ],
-)
-def test_labels_of_any_type_in_any_mapping_tell_tables_apart(simulation, table):
-    assert [simulation.observe(table(n)).sequence for n in (0, 1, 0)] == [0, 1, 0]
 
 
 def test_a_file_that_grows_after_it_was_divided_counts_no_row_twice(
@@ -469,25 +367,6 @@ def test_another_file_that_begins_alike_fills_no_gap(simulation, tmp_path):
     pq.write_table(rows(1000), path)
     simulation.ingest(path)
     assert counted(simulation) == 1000
-
-
-def test_the_default_id_of_a_file_of_places_is_that_of_the_rows_that_are_sent(
-    cluster, name, tmp_path, monkeypatch
-):
-    grid = stratus.Grid.around(35, -97, shape=SHAPE, spacing=1000)
-    simulation = cluster.simulation(name, counting(reach=0, lifetime=1), {"count": 0}, grid=grid)
-    place = {"latitude": [35.0], "longitude": [-97.0], "height": [0.0]}
-    first, second = (pa.table(place | {"t": [t]}) for t in (1.0, 2.0))
-    pq.write_table(first, path := tmp_path / "a.parquet")
-    encode = batches.encode
-
-    def then_replace(*arguments):
-        body = encode(*arguments)
-        pq.write_table(second, path)
-        return body
-
-    monkeypatch.setattr(batches, "encode", then_replace)
-    assert [simulation.observe(table).sequence for table in (path, first, second)] == [0, 0, 1]
 
 
 def test_a_folder_with_a_parquet_files_name_is_not_passed_over(cluster, name, tmp_path):
@@ -608,37 +487,3 @@ def test_a_file_that_0_2_0_sent_whole_and_in_part_after_it_grew_gets_no_more_row
     with pytest.raises(stratus.ConflictError, match="in two ways"):
         simulation.ingest(path, batch_rows=400)
     assert counted(simulation) == 700
-
-
-@pytest.mark.parametrize(
-    "column", [pd.period_range("2026-05", periods=2, freq="M"), pd.interval_range(0, 2)]
-)
-def test_a_file_has_one_default_id_whatever_types_the_process_has_used(
-    cluster, simulation, tmp_path, column
-):
-    frame = rows(2).to_pandas().assign(time=column)
-    frame.to_parquet(path := tmp_path / "a.parquet")
-    assert simulation.observe(path) == simulation.observe(frame)
-    opened = f"stratus.connect({str(cluster.dir)!r}).open({simulation.name!r})"
-    for table in repr(str(path)), f"pq.read_table({str(path)!r})":
-        script = f"import stratus, pyarrow.parquet as pq; {opened}.observe({table})"
-        subprocess.run([sys.executable, "-c", script], check=True)
-    assert counted(simulation) == 2
-
-
-def test_a_dataset_with_periods_has_the_default_id_of_its_frame(simulation):
-    frame = rows(2).to_pandas().assign(time=pd.period_range("2026-05", periods=2, freq="M"))
-    assert simulation.observe(xr.Dataset(frame).drop_vars("dim_0")) == simulation.observe(frame)
-
-
-def test_a_table_with_binned_values_has_the_default_id_of_its_frame(simulation):
-    frame = rows(3).to_pandas().assign(band=pd.cut([1, np.nan, 9], 3))
-    assert simulation.observe(pa.Table.from_pandas(frame)) == simulation.observe(frame)
-    assert simulation.observe(frame.assign(band=pd.cut([9, np.nan, 1], 3))).sequence == 1
-
-
-def test_categories_of_string_views_have_the_default_id_of_their_strings(simulation):
-    names = pa.array(["a", "b"], pa.string_view())
-    coded = pa.DictionaryArray.from_arrays(pa.array([1, None, 0], pa.uint32()), names)
-    ack = simulation.observe(rows(3).append_column("site", coded))
-    assert simulation.observe(rows(3).append_column("site", pa.array(["b", None, "a"]))) == ack

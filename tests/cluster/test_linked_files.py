@@ -6,7 +6,17 @@ import shutil
 import pytest
 
 import stratus
-from cluster.test_table_files import RESULT, TABLE, grid, initial, jobs, model, outcome, refused
+from cluster.test_table_files import (
+    RESULT,
+    TABLE,
+    grid,
+    initial,
+    jobs,
+    model,
+    outcome,
+    refused,
+    saying,
+)
 from stratus.client import listing
 from stratus.client.ingestion import Ingestion
 
@@ -47,7 +57,8 @@ def test_a_file_that_was_sent_through_a_link_counts_once(
     first = simulation.ingest(one, batch_rows=3, links="follow")
     with contextlib.suppress(stratus.ConflictError):
         assert cluster.open(simulation.name).ingest(other, links="follow") == first
-    assert simulation.ingest(other, links="follow", if_equal="same") == first
+    same = {it.path: "same" for it in listing.tables(other, "follow")}
+    assert simulation.ingest(other, links="follow", if_equal=same) == first
     assert outcome(simulation) == (4, RESULT)
 
 
@@ -92,7 +103,7 @@ def test_a_volume_that_was_sent_through_a_link_counts_once(simulation, tmp_path)
 @pytest.mark.parametrize("link", ["day={}/a.parquet", "day-{}.parquet"])
 def test_two_tables_that_share_their_storage_both_count(simulation, tmp_path, real, link):
     for day in 1, 2:
-        simulation.ingest(linked(tmp_path / link.format(day), real), links="follow")
+        simulation.ingest(linked(tmp_path / link.format(day), real), links="follow", if_equal="new")
     assert outcome(simulation) == (8, RESULT)
 
 
@@ -113,14 +124,17 @@ def test_a_link_that_moves_from_one_partition_to_the_next_gives_each(
         latest = linked(tmp_path / link, tmp_path / lake / f"day={day}")
         acks += simulation.ingest(tmp_path / given, links="follow")
         latest.unlink()
-    assert simulation.ingest(tmp_path / lake, if_equal="same") == acks
+    assert simulation.ingest(tmp_path / lake, if_equal=saying("same", tmp_path / lake)) == acks
     assert outcome(simulation) == (4, RESULT)
 
 
-def test_a_new_file_at_the_path_of_a_linked_one_counts(simulation, tmp_path, real):
+def test_a_new_file_at_the_path_of_a_linked_one_counts_once_it_is_called_new(
+    simulation, tmp_path, real
+):
     simulation.ingest(linked(tmp_path / "in/latest", real.parent).parent, links="follow")
     TABLE.assign(t=0.25).to_parquet(real)
-    simulation.ingest(real)
+    refused(simulation, real)
+    simulation.ingest(real, if_equal="new")
     assert outcome(simulation) == (8, RESULT)
 
 
@@ -130,6 +144,6 @@ def test_a_file_that_has_lost_its_last_batches_is_a_conflict_through_its_parent(
 ):
     simulation.ingest(real, batch_rows=1)
     TABLE[:kept].to_parquet(real)
-    with pytest.raises(stratus.ConflictError, match="fewer rows than were sent"):
-        simulation.ingest(tmp_path)
+    refused(simulation, tmp_path)
+    refused(simulation, tmp_path, "fewer rows than were sent", if_equal={real: "same"})
     assert outcome(simulation) == (4, RESULT)

@@ -3,14 +3,17 @@
 `formats/test_recordings.py` shows the same on the folders that those releases wrote.
 """
 
+from dataclasses import replace
+
 import pytest
 
 import stratus
 from cluster.test_batch_ids import SHAPE, counted, counting, rows
-from cluster.test_table_files import refused
+from cluster.test_table_files import refused, saying
 from cluster.test_whole_tables import written
 from stratus.client import listing
 from stratus.client.ingestion import Ingestion
+from stratus.client.table_files import InputFile
 from stratus.client.transport import Transport
 
 HASH = "0123456789abcdef" * 2
@@ -51,18 +54,36 @@ def test_any_table_needs_an_id_beside_an_old_default_id(sim, upgrade, tmp_path, 
             with pytest.raises(stratus.ConflictError, match=f"such as {id}"):
                 handle.observe(table)
         assert counted(handle) == 3
-    assert [sim.observe(rows(2), "new").sequence, sim.observe(rows(2), at=5).sequence] == [1, 2]
+    assert sim.observe(rows(2), "new").sequence == 1
 
 
-def test_tables_need_no_ids_once_all_the_old_ones_are_accounted_for(sim, upgrade):
-    acks = [sim.observe(rows(it)) for it in (1, 2)]
-    sim.run(1)
-    sim = upgrade()
-    assert sim.observe(rows(1), if_equal="same") == acks[0]
-    with pytest.raises(stratus.ConflictError, match=acks[1].id):
-        sim.observe(rows(3))
-    assert sim.observe(rows(2), if_equal="same") == acks[1]
-    assert sim.observe(rows(3)).sequence == 2
+def test_any_table_needs_an_id_beside_a_default_id_of_0_3_0(cluster, sim):
+    sim.observe(rows(3), f"rows-{HASH}-at2")
+    with pytest.raises(stratus.ConflictError, match="give every new table an id"):
+        cluster.open(sim.name).observe(rows(3))
+
+
+@pytest.mark.parametrize(
+    ("change", "given"),
+    [
+        (lambda it: it, "."),
+        (lambda it: it, "in/monday"),
+        (lambda it: it.rename(it.with_name("b.parquet")), "in"),
+        (lambda it: it.rename(it.parents[1] / it.name), "in"),
+        (lambda it: rows(4).to_pandas().to_parquet(it, compression="gzip"), "in"),
+        (lambda it: written(it, rows(4, t=1).to_pandas()), "in/monday"),
+    ],
+)
+def test_a_file_of_0_3_0_is_known_by_its_id_and_bytes_and_else_refused(
+    sim, tmp_path, change, given
+):
+    path = written(tmp_path / "in/monday/a.parquet", rows(4).to_pandas())
+    marks = {"key": HASH[:16], "source": InputFile.of(path).hashes().named(path.name)}
+    sender = sim._sender()
+    ack = sender.send(replace(sender.prepare(path, "monday/a.parquet"), options=marks))
+    assert sim.ingest(tmp_path / "in") == [ack] == [*sim.batches()]
+    change(path)
+    refused(sim, tmp_path / given)
 
 
 def test_ids_of_this_release_that_look_like_old_ones_refuse_nothing(cluster, sim):
@@ -90,8 +111,8 @@ def test_a_file_that_was_sent_under_another_id_is_refused_and_can_be_finished(
     sim = upgrade()
     written(tmp_path / "a.parquet", rows(10).to_pandas())
     name = next(iter(sent)).partition("#")[0]
-    refused(sim, tmp_path, f"a.parquet may be the file that was sent as {name}", batch_rows=4)
-    sim.ingest(tmp_path, batch_rows=4, if_equal="same")
+    refused(sim, tmp_path, f"a.parquet has .* that was sent as {name}", batch_rows=4)
+    sim.ingest(tmp_path, batch_rows=4, if_equal=saying("same", tmp_path))
     assert counted(sim) == 10
 
 
@@ -102,7 +123,10 @@ def test_an_old_file_is_known_by_its_path_and_an_equal_new_one_counts(sim, upgra
     sim = upgrade()
     for file in "tuesday/a.parquet", "c.parquet":
         written(tmp_path / file, rows(10).to_pandas())
-    assert sim.ingest(tmp_path) == sim.ingest(tmp_path)
+    refused(sim, tmp_path)
+    answers = saying("new", tmp_path) | saying("same", tmp_path / "monday")
+    del answers[tmp_path / "b.parquet"]
+    assert sim.ingest(tmp_path, if_equal=answers) == sim.ingest(tmp_path)
     assert counted(sim) == 40
 
 

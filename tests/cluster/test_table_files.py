@@ -1,5 +1,7 @@
 """Folders of Parquet and CSV files: every row counts once, or its file is named."""
 
+import hashlib
+import json
 import subprocess
 import sys
 from decimal import Decimal
@@ -14,6 +16,7 @@ from stratus.client import listing
 from stratus.client.ingestion import Ingestion
 from stratus.client.sending import Sender
 from stratus.client.stored_batches import StoredBatches
+from stratus.client.table_files import InputFile
 from stratus.client.transport import Request
 
 model = stratus.Model({"t": "f8"}, {"t": "f8", "day": "i4"}, {"t": stratus.Max()}, lifetime=1)
@@ -44,10 +47,15 @@ def outcome(simulation):
     return sum(ack.rows for ack in simulation.batches()), simulation.run(1).t[0].values.tolist()
 
 
-def jobs(simulation, files, batch_rows, small=False):
+def jobs(simulation, files, batch_rows, small=False, answers=None):
     """What a client that looks now would send, whenever it gets to it."""
-    ingestion = Ingestion(simulation._sender(), StoredBatches(), files, batch_rows)
+    ingestion = Ingestion(simulation._sender(), StoredBatches(), files, batch_rows, None, answers)
     return list(ingestion.jobs(files, 1, small=small))
+
+
+def saying(word, folder):
+    """The same answer for each file of a folder."""
+    return dict.fromkeys(folder.glob("**/*.*"), word)
 
 
 def refused(simulation, source, match="if_equal", error=stratus.ConflictError, **options):
@@ -121,7 +129,7 @@ def test_a_csv_file_that_is_converted_after_it_was_sent_counts_once(simulation, 
     refused(simulation, tmp_path, "two formats", stratus.InvalidError)
     (tmp_path / "a.csv").unlink()
     refused(simulation, tmp_path)
-    assert simulation.ingest(tmp_path, if_equal="same") == acks
+    assert simulation.ingest(tmp_path, if_equal=saying("same", tmp_path)) == acks
     assert outcome(simulation) == (4, RESULT)
 
 
@@ -130,8 +138,8 @@ def test_a_file_that_has_lost_its_last_batches_is_a_conflict(simulation, tmp_pat
     TABLE.to_parquet(path := tmp_path / "a.parquet")
     simulation.ingest(path, batch_rows=1)
     TABLE[:kept].to_parquet(path)
-    with pytest.raises(stratus.ConflictError, match="fewer rows than were sent"):
-        simulation.ingest(path, batch_rows=1)
+    refused(simulation, path)
+    refused(simulation, path, "fewer rows than were sent", batch_rows=1, if_equal="same")
 
 
 @pytest.mark.parametrize("folder", ["day", ""])
@@ -139,9 +147,10 @@ def test_a_lone_first_batch_of_another_size_does_not_count_again(simulation, tmp
     (tmp_path / "day").mkdir()
     TABLE.to_parquet(tmp_path / "day/a.parquet")
     simulation.observe(TABLE[:1], id="a.parquet")
-    with pytest.raises(stratus.ConflictError, match="give batch_rows=1"):
-        simulation.ingest(tmp_path / folder)
-    simulation.ingest(tmp_path / folder, batch_rows=1)
+    same = saying("same", tmp_path)
+    refused(simulation, tmp_path / folder, "give batch_rows=1" if folder else "if_equal")
+    refused(simulation, tmp_path / folder, "give batch_rows=1", if_equal=same)
+    simulation.ingest(tmp_path / folder, batch_rows=1, if_equal=same)
     assert outcome(simulation) == (4, RESULT)
 
 
@@ -163,9 +172,9 @@ def test_a_larger_first_batch_is_known_through_another_folder(simulation, tmp_pa
     (tmp_path / "day").mkdir()
     TABLE.to_parquet(tmp_path / "day/a.parquet")
     simulation.observe(TABLE[:3], id="a.parquet")
-    with pytest.raises(stratus.ConflictError, match="first sent with other values"):
-        simulation.ingest(tmp_path, batch_rows=2)
-    assert len([*simulation.batches()]) == 1
+    refused(simulation, tmp_path, batch_rows=2)
+    same = saying("same", tmp_path)
+    refused(simulation, tmp_path, "first sent with other values", batch_rows=2, if_equal=same)
 
 
 def test_a_file_with_dropped_rows_is_known_through_another_folder(simulation, tmp_path):
@@ -198,7 +207,7 @@ def test_a_file_in_a_partition_is_not_taken_for_one_outside_it(simulation, tmp_p
     (tmp_path / "site=2").mkdir()
     TABLE.to_parquet(tmp_path / "site=2/a.parquet")
     refused(simulation, tmp_path / "site=2")
-    simulation.ingest(tmp_path)
+    simulation.ingest(tmp_path, if_equal=saying("new", tmp_path / "site=2"))
     assert [ack.id for ack in simulation.batches()] == ["a.parquet", "site=2/a.parquet"]
 
 
@@ -227,7 +236,6 @@ def test_a_file_below_a_partition_counts_once_through_a_link(simulation, tmp_pat
     TABLE.to_parquet(folder / "a.parquet")
     (link := tmp_path / "latest").symlink_to(folder)
     assert simulation.ingest(link) == simulation.ingest(folder.parent)
-    assert simulation.observe(link / "a.parquet") == simulation.observe(folder / "a.parquet")
 
 
 @pytest.mark.filterwarnings("ignore::stratus.SkippedFilesWarning")
@@ -248,7 +256,10 @@ def test_a_file_has_the_same_partitions_through_a_link(
     (tmp_path / link).symlink_to(tmp_path / real)
     first, second = [tmp_path / link, tmp_path / other][::order]
     acks = simulation.ingest(first)
-    assert simulation.ingest(second, if_equal="same" if "seed" in link else None) == acks
+    assert (
+        simulation.ingest(second, if_equal=saying("same", second) if "seed" in link else None)
+        == acks
+    )
     assert outcome(simulation) == (4, RESULT)
 
 
@@ -268,8 +279,9 @@ def test_a_namesake_in_the_parent_folder_makes_no_file_count_again(simulation, t
     TABLE.to_parquet(tmp_path / "day/a.parquet")
     TABLE[:1].to_parquet(tmp_path / "a.parquet")
     first = simulation.ingest(tmp_path / "day")
-    _, own = jobs(simulation, listing.tables(tmp_path, "refuse"), 100)
-    assert [own()] == first
+    refused(simulation, tmp_path)
+    assert simulation.ingest(tmp_path, if_equal={tmp_path / "a.parquet": "new"})[1:] == first
+    assert outcome(simulation) == (5, RESULT)
 
 
 @pytest.mark.parametrize("other", ["a.parquet", "a.csv.gz", "a.xlsx"])
@@ -322,8 +334,9 @@ def test_a_file_that_may_have_been_moved_is_refused_until_the_caller_says(
     simulation.ingest(tmp_path, batch_rows=3)
     (tmp_path / "monday").rename(tmp_path / "tuesday")
     refused(simulation, tmp_path)
-    for _ in range(2):
-        simulation.ingest(tmp_path, if_equal=if_equal)
+    refused(simulation, tmp_path, if_equal=if_equal)
+    for answers in saying(if_equal, tmp_path), saying(if_equal, tmp_path), None:
+        simulation.ingest(tmp_path, if_equal=answers)
     assert outcome(simulation) == (rows, RESULT)
 
 
@@ -342,10 +355,13 @@ def test_equal_files_count_once_each_when_two_clients_send_them_at_once(simulati
 
 def test_a_files_digest_and_key_never_change(simulation, tmp_path):
     (tmp_path / "day=1").mkdir()
-    (tmp_path / "day=1/a.csv").write_text("y,x,t\n0,0,1\n")
+    (path := tmp_path / "day=1/a.csv").write_text("y,x,t\n0,0,1\n")
     simulation.ingest(tmp_path)
     (stored,) = simulation._batches_as_json(0)
-    assert (stored["source"], stored["key"]) == ("1338f66773452c24", "36fee8dc5d94de20")
+    place = json.dumps([str(path.resolve()), {"day": "1"}]).encode()
+    assert stored["source"] == "f11e" + hashlib.sha256(place).hexdigest()[4:16]
+    assert stored["key"] == "459c43ce3da354fc"
+    assert InputFile.of(path).hashes().named("a.csv") == "1338f66773452c24"
 
 
 def test_each_file_of_a_folder_is_taken_or_named(simulation, tmp_path):
@@ -369,7 +385,7 @@ def test_no_row_is_sent_of_a_csv_file_that_cannot_be_read_to_its_end(simulation,
     with pytest.raises(stratus.InvalidError, match="line 6: 'warm'"):
         simulation.ingest(stratus.Csv(tmp_path, decimal=","), batch_rows=1)
     TABLE.to_csv(path)
-    assert simulation.observe(path) == simulation.observe(path)
+    assert [simulation.observe(path, "a.csv")] == simulation.ingest(path)
     assert outcome(simulation) == (4, RESULT)
 
 
@@ -417,7 +433,8 @@ def test_the_command_takes_the_edits_that_its_refusals_name(cluster, name, tmp_p
     (tmp_path / "monday").unlink()
     (tmp_path / "_store").rename(tmp_path / "moved")
     assert "--if-equal" in run().stderr
-    assert run("--if-equal", "same").returncode == 0
+    assert run("--if-equal", tmp_path / "moved/a.parquet", "same").returncode == 0
+    assert run().returncode == 0
     assert outcome(cluster.open(name)) == (4, RESULT)
 
 
@@ -427,8 +444,9 @@ def test_a_file_that_equals_a_stored_one_counts_once_from_two_clients(simulation
         TABLE.to_parquet(tmp_path / day / "a.parquet")
         if day == "in/monday":
             simulation.ingest(tmp_path)
-    _, late = jobs(simulation, listing.tables(tmp_path, "refuse"), 100)
-    simulation.ingest(tmp_path / "in/tuesday", if_equal="new")
+    new = saying("new", tmp_path.resolve() / "in/tuesday")
+    _, late = jobs(simulation, listing.tables(tmp_path, "refuse"), 100, answers=new)
+    simulation.ingest(tmp_path / "in/tuesday", if_equal=new)
     with pytest.raises(stratus.ConflictError):
         late()
     assert outcome(simulation) == (8, RESULT)

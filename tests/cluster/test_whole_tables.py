@@ -1,4 +1,4 @@
-"""Tables that differ in anything are different batches, and a stored batch stands for one file."""
+"""A table is taken whole, and a stored batch stands for one file."""
 
 import io
 import json
@@ -39,35 +39,13 @@ def written(path, table=GAUGES):
     return path
 
 
-def hourly(first):
-    return GAUGES.set_index(pd.RangeIndex(first, first + 2, name="hour"))
-
-
-@pytest.mark.parametrize("kinds", [None, {"gauge": 0}])
-@pytest.mark.parametrize("file", ["a.parquet", "a.csv"])
-def test_a_partition_is_a_part_of_the_default_id(cluster, name, tmp_path, kinds, file):
-    sim = summing(cluster, name, kinds=kinds)
-    sim.observe(GAUGES)
-    days = [1, 2, "01", "monday"]
-    acks = [sim.observe(written(tmp_path / f"day={day}" / file)) for day in days]
-    assert [ack.sequence for ack in acks] == [1, 2, 3, 4]
-    assert [sim.observe(GAUGES.assign(day=day)) for day in days] == acks
-
-
-def test_an_index_is_a_part_of_the_default_id_with_kinds_too(cluster, name, tmp_path):
-    sim = summing(cluster, name, kinds={"gauge": 0})
-    for sequence, table in enumerate([hourly(0), hourly(2)]):
-        forms = written(tmp_path / "a.parquet", table), pa.Table.from_pandas(table), table
-        assert {sim.observe(form).sequence for form in forms} == {sequence}
-
-
 def test_files_with_one_name_and_equal_rows_each_count_once(cluster, name, tmp_path):
     sim = summing(cluster, name)
     sim.ingest(written(tmp_path / "monday/a.parquet").parent)
     for count, day in enumerate(["tuesday", "friday"], 2):
-        written(tmp_path / day / "a.parquet")
-        for _ in range(2):
-            assert sorted(ack.sequence for ack in sim.ingest(tmp_path)) == list(range(count))
+        for answers in {written(tmp_path / day / "a.parquet"): "new"}, None:
+            acks = sim.ingest(tmp_path, if_equal=answers)
+            assert sorted(ack.sequence for ack in acks) == list(range(count))
     assert [ack.id for ack in sim.ingest(tmp_path / "tuesday")] == ["tuesday/a.parquet"]
     assert sim.run(1)["θ"][1] == 0.75
 
@@ -175,9 +153,8 @@ def test_a_file_keeps_its_id_though_a_file_of_the_parent_has_that_name(cluster, 
     sim = summing(cluster, name)
     (first,) = sim.ingest(written(tmp_path / "in/monday/noon.parquet").parent)
     other = written(tmp_path / "in/noon.parquet", GAUGES.assign(v=[9.0, 0.5]))
-    with pytest.raises(stratus.ConflictError, match="other values"):
+    with pytest.raises(stratus.ConflictError, match="has the id of"):
         sim.ingest(tmp_path / "in")
     assert [*sim.batches()] == [first]
-    written(other)
-    assert sim.ingest(tmp_path / "in") == sim.ingest(tmp_path / "in")
-    assert sim.run(1)["θ"][1] == 0.5
+    assert sim.ingest(tmp_path / "in", if_equal={other: "new"}) == sim.ingest(tmp_path / "in")
+    assert sim.run(1)["θ"][1] == 9.25

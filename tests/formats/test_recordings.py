@@ -64,7 +64,7 @@ def test_a_recorded_folder_is_read_and_continued(archive, tmp_path):
         compare(cluster, "before")
         check_tokens(cluster, expected["tokens"])
         # If one of these counted again, the continuation would differ.
-        send_unnamed_again(cluster.open("main"), tmp_path, archive)
+        send_unnamed_again(cluster.open("main"), tmp_path)
         check_old_ids(cluster.open("main"))
         cluster.open("main").export(tmp_path / "export.zarr", 184)
         if added:
@@ -144,7 +144,7 @@ def test_a_recorded_archive_is_restored(archive, tmp_path):
         assert found == recorded
         check_tokens(cluster, expected["tokens"])
         check_old_ids(cluster.open("main"))
-        send_unnamed_again(cluster.open("main"), tmp_path, archive)
+        send_unnamed_again(cluster.open("main"), tmp_path)
         assert cluster.archive.verify().problems == []
         set_a_third_aside(cluster.open("set-aside"), expected["before"]["set-aside"])
 
@@ -230,25 +230,18 @@ def check_tokens(cluster, tokens):
         stratus.connect(cluster.url, tokens["gone"])
 
 
-def send_unnamed_again(sim, root, archive):
+def send_unnamed_again(sim, root):
     """Each call gives the first acknowledgments or is refused, whichever release made those."""
     before = [*sim.batches()]
-    if is_recent := archive in SINCE_FORMAT_11:
-        with pytest.raises(stratus.ConflictError, match="An equal table was sent"):
-            sim.observe(recording.batch(300))
-    else:
+    for number in 300, 301:
         with pytest.raises(stratus.ConflictError, match="give every new table an id"):
-            sim.observe(recording.batch(301))
-    with contextlib.suppress(stratus.ConflictError):
-        recording.send_unnamed(sim, root)
+            sim.observe(recording.batch(number))
     acks = sim.ingest([root / "volume.parquet"], batch_rows=20)
     assert [ack.rows for ack in acks] == [20, 20, 10]
-    if is_recent:
-        (moved := root / "moved").mkdir()
-        assert sim.ingest(shutil.copy(root / "volume.parquet", moved), batch_rows=20) == acks
-    else:
-        with pytest.raises(stratus.ConflictError, match=r"sent as volume\.parquet"):
-            sim.ingest(shutil.copy(root / "volume.parquet", root / "latest.parquet"))
+    (moved := root / "moved").mkdir()
+    assert sim.ingest(shutil.copy(root / "volume.parquet", moved), batch_rows=20) == acks
+    with pytest.raises(stratus.ConflictError, match=r"sent as volume\.parquet"):
+        sim.ingest(shutil.copy(root / "volume.parquet", root / "latest.parquet"))
     assert [*sim.batches()] == before
 
 

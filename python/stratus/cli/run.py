@@ -97,8 +97,10 @@ class Job:
 @click.option("--drop-invalid", is_flag=True, help="Leave out bad rows, and count them by reason.")
 @click.option(
     "--if-equal",
-    type=click.Choice(["same", "new"]),
-    help="What a file is if it equals one that was sent from another path.  [default: refused]",
+    type=(click.Path(path_type=Path), click.Choice(["same", "new"])),
+    multiple=True,
+    metavar="FILE same|new",
+    help="What a file is that matches a sent one only in part. Repeat it for each such file.",
 )
 @click.option(
     "--links",
@@ -125,7 +127,7 @@ def run(
     seed: int | None,
     stop_below: tuple[str, float] | None,
     drop_invalid: bool,
-    if_equal: str | None,
+    if_equal: Sequence[tuple[Path, str]],
     links: str,
     csv: dict[str, Any],
     radar: dict[str, Any],
@@ -197,23 +199,26 @@ def _ingest(
     simulation: "Simulation",
     files: Sequence["InputFile"],
     invalid: Literal["raise", "drop"],
-    if_equal: str | None,
+    if_equal: Sequence[tuple[Path, str]],
     radar: dict[str, Any],
 ) -> tuple[list["Ack"], list[str]]:
     """Sends the files. Returns their acknowledgments, and the reason for each that is refused."""
     from stratus.bounded_map import bounded_map
     from stratus.client.batches import DEFAULT_BATCH_ROWS
+    from stratus.client.file_ids import answers
     from stratus.client.ingestion import Ingestion
     from stratus.client.sending import Booking
 
     def read(file: "InputFile") -> Any:
         return _gates(file, simulation, radar).table
 
-    sender = simulation._sender(Booking(invalid=invalid), if_equal=if_equal)
-    ingestion = Ingestion(sender, simulation._stored, files, DEFAULT_BATCH_ROWS, read)
+    sender = simulation._sender(Booking(invalid=invalid))
+    said = answers(dict(if_equal), None)
+    ingestion = Ingestion(sender, simulation._stored, files, DEFAULT_BATCH_ROWS, read, said)
     is_ordered = simulation.is_ordered
     # One bad file must not stop a forecast for good. Before the first run it can still be mended.
     goes_on = simulation.committed > 0 and not is_ordered
+    ingestion.check([] if goes_on else files)
     tables = [file for file in files if file.is_table]
     scans = [file for file in files if not file.is_table]
     dropped: Counter[str] = Counter()

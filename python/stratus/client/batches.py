@@ -3,36 +3,28 @@
 Values are checked by the node that takes a batch, so every client gets the same refusals.
 """
 
-import contextlib
 import io
 import itertools
 import os
-import re
-from collections.abc import Collection, Mapping, Sequence
-from pathlib import Path
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
-from stratus.client.batch_ids import default_id
 from stratus.client.column_labels import is_plain
 from stratus.client.column_types import spelt_like, usable_types
 from stratus.client.columns import (
-    PLACE,
-    as_dataset,
-    column_pairs,
-    flattened,
     model_table,
     named_columns,
     second_places,
 )
 from stratus.client.members import vector_sizes
-from stratus.client.table_files import InputFile, Rows, open_parquet, reading
+from stratus.client.table_files import InputFile, Rows, open_parquet
 from stratus.errors import Error, InvalidError
 from stratus.grid import AXES, Grid
 from stratus.mesh import mesh_of
-from stratus.units import in_units, split_units
+from stratus.units import in_units
 
 MAX_ROWS = 1 << 24
 DEFAULT_BATCH_ROWS = 250_000
@@ -98,6 +90,11 @@ def _is_ready(file: InputFile, content: bytes | None, fields: Collection[str], g
     return is_placed and names.isdisjoint(vector_sizes(fields)) and not needs_cast
 
 
+def empty(fields: Collection[str]) -> Pieces:
+    """The body of a batch with no rows, given all the columns that nodes hold."""
+    return _serialized(pa.table(dict.fromkeys(fields, pa.array([], pa.int32()))))
+
+
 def _serialized(table: pa.Table) -> Pieces:
     _check_size(table.num_rows, table.nbytes)
     is_large = table.nbytes >= MIN_UNCOPIED_BYTES * len(table.to_batches())
@@ -107,80 +104,8 @@ def _serialized(table: pa.Table) -> Pieces:
     return tuple(sink.pieces) if is_large else (memoryview(sink.getvalue()).cast("B"),)
 
 
-def rereadable(observations: Any, fields: Collection[str], grid: Grid) -> Any:
-    """The same table, in a form that can be read twice, as a stream cannot.
-
-    A file that is not sent as it is may be replaced between two reads.
-    """
-    if isinstance(observations, str | os.PathLike):
-        rows = _rows_of_batch(observations, fields, grid)
-        if not _is_ready(rows.file, None, fields, grid):
-            return rows.table()
-    is_stream = hasattr(observations, "__arrow_c_stream__") and not hasattr(observations, "items")
-    if is_stream and not isinstance(observations, pa.Table | pa.RecordBatch):
-        return pa.table(observations)
-    return observations
-
-
-def all_columns(
-    observations: Any, body: Pieces, fields: Collection[str], grid: Grid
-) -> dict[str, Any]:
-    """Everything that can tell a table from another: all its columns, and its labels."""
-    if isinstance(observations, str | os.PathLike):
-        path = Path(observations)
-        with reading(path):
-            observations = open_parquet(path, body[0] if body[0][:4] == b"PAR1" else None).read()
-    if isinstance(observations, pa.Table | pa.RecordBatch):
-        observations = _with_pandas_types(observations)
-    if hasattr(observations, "coords"):
-        pairs = list(flattened(as_dataset(observations), fields, grid).items())
-    else:
-        pairs = column_pairs(observations)
-    is_dict = isinstance(observations, Mapping) and not hasattr(observations, "coords")
-    holders = (
-        [observations[key] for key in sorted(observations, key=str)] if is_dict else [observations]
-    )
-    for holder in holders:
-        for name, label in _labels(holder, with_coords=is_dict):
-            if not any(name == other and _is_copy(label, column) for other, column in pairs):
-                pairs.append((name, label))
-    columns: dict[str, Any] = {}
-    # A table that has lost pandas' metadata shows its levels only by their names.
-    has_keys = any(_count_levels(holder) > 1 for holder in holders) or any(
-        re.match(r"__index_level_[1-9]", name) for name, _ in pairs
-    )
-    for name, column in pairs:
-        # An index of integers that has no name, and no other level, only numbers the rows.
-        kind = str(getattr(column, "type", getattr(column, "dtype", "")))
-        if name.startswith("__index_level_") and re.match(r"(?i)u?int\d", kind) and not has_keys:
-            continue
-        if name in PLACE and split_units(column)[1]:
-            with contextlib.suppress(InvalidError):
-                column = in_units(name, column, "m" if name == "height" else "degrees")
-        while name in columns:
-            name += "'"
-        columns[name] = column
-    return columns
-
-
-def _with_pandas_types(table: Any) -> Any:
-    """The table as a process reads it once pandas has registered its periods and intervals."""
-    kinds = ((field.metadata or {}).get(b"ARROW:extension:name", b"") for field in table.schema)
-    if not any(kind.startswith(b"pandas.") for kind in kinds):
-        return table
-    import pandas as pd
-
-    # The first conversion registers both types.
-    pa.array(pd.interval_range(0, 1))
-    with pa.ipc.new_stream(sink := pa.BufferOutputStream(), table.schema) as writer:
-        writer.write(table)
-    return pa.ipc.open_stream(sink.getvalue()).read_all()
-
-
-def _labels(holder: Any, *, with_coords: bool) -> list[tuple[str, Any]]:
-    """The index of a table or a Series, or the coordinates of a DataArray."""
-    if with_coords and hasattr(holder, "coords"):
-        return [(str(name), label.variable) for name, label in holder.coords.items()]
+def _labels(holder: Any) -> list[tuple[str, Any]]:
+    """The index of a table."""
     index: Any = getattr(holder, "index", None)
     if not hasattr(index, "get_level_values"):
         return _stored_ranges(holder)
@@ -188,17 +113,6 @@ def _labels(holder: Any, *, with_coords: bool) -> list[tuple[str, Any]]:
         (f"__index_level_{level}__" if name is None else str(name), index.get_level_values(level))
         for level, name in enumerate(index.names)
     ]
-
-
-def _count_levels(holder: Any) -> int:
-    """The number of levels in the index of a table or a Series."""
-    if isinstance(holder, pa.Table | pa.RecordBatch):
-        return len((holder.schema.pandas_metadata or {}).get("index_columns", []))
-    return getattr(getattr(holder, "index", None), "nlevels", 0)
-
-
-def _is_copy(label: Any, column: Any) -> bool:
-    return label is column or default_id({"": label}) == default_id({"": column})
 
 
 def _stored_ranges(table: Any) -> list[tuple[str, Any]]:
@@ -220,10 +134,13 @@ def positions(table: Any, grid: Grid) -> tuple[np.ndarray, dict[str, Any]]:
     """A table's positions in cells, with a row for each, and its other columns and named index."""
     if isinstance(table, str | os.PathLike):
         table = Rows(InputFile.of(table), usable_types(grid.axes, grid)).table()
-    table = rereadable(table, grid.axes, grid)
+    is_stream = hasattr(table, "__arrow_c_stream__") and not hasattr(table, "items")
+    if is_stream and not isinstance(table, pa.Table | pa.RecordBatch):
+        # A stream can be read only once.
+        table = pa.table(table)
     placed = model_table(table, grid.axes, grid)
     cells = [in_units(axis, np.asarray(placed[axis]), "1") for axis in grid.axes]
-    columns = dict(_labels(table, with_coords=False)) | named_columns(table, grid.axes, grid)
+    columns = dict(_labels(table)) | named_columns(table, grid.axes, grid)
     others = {k: v for k, v in columns.items() if k not in AXES and not k.startswith("__index_")}
     return np.stack(cells, axis=1), others
 

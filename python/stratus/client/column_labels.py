@@ -155,3 +155,14 @@ def _physical_meaning(axis: str, column: Any, units: str | None, grid: Grid) -> 
         is_in_cells = (grid.origin[at], grid.spacing[at], attributes["spacing"]) == (0, 1, 1)
         return None if is_in_cells else "a grid's coordinate"
     return None
+
+
+def without_dictionary(column: Any) -> Any:
+    """Arrow's own cast fails for the intervals of `pandas.cut`, and for views of strings."""
+    kind = column.type.value_type
+    plain = {"string_view": pa.large_string(), "binary_view": pa.large_binary()}.get(str(kind))
+    chunks = [
+        (chunk.dictionary.cast(plain) if plain else chunk.dictionary).take(chunk.indices)
+        for chunk in getattr(column, "chunks", [column])
+    ]
+    return pa.chunked_array(chunks, plain or kind)

@@ -10,8 +10,13 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client import coordinates, members, ragged
-from stratus.client.batch_ids import without_dictionary
-from stratus.client.column_labels import check_height, check_units, of_arrow, with_times_decoded
+from stratus.client.column_labels import (
+    check_height,
+    check_units,
+    of_arrow,
+    with_times_decoded,
+    without_dictionary,
+)
 from stratus.client.column_types import degree_columns, takes_levels
 from stratus.decoding import CODING, decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError

@@ -77,11 +77,12 @@ class Sizes(NamedTuple):
 
 
 def division(
-    source: Rows, name: str, digest: str, sizes: Sizes, find: Find, stored: Mapping[int, int]
+    source: Rows, name: str, is_same: bool, sizes: Sizes, find: Find, stored: Mapping[int, int]
 ) -> Division:
     """How to divide a file, given the sizes of its `stored` parts.
 
     Those are read before this looks for the first batch, so that none is seen without it.
+    `is_same` says that the first batch is known to be from the same bytes.
     """
     total, known = source.count, find(name)
     if stored and (0 in stored or not known or not known.ack.sent_rows):
@@ -94,7 +95,7 @@ def division(
     if (
         known
         and (rows := known.ack.sent_rows)
-        and (stored or known.digest == digest or rows in (total, sizes.asked, sizes.small))
+        and (stored or is_same or rows in (total, sizes.asked, sizes.small))
     ):
         span_rows = rows
     max_bytes = ANY_NODE_BYTES if sizes.must_be_small else MAX_BYTES

@@ -1,26 +1,43 @@
-"""Chooses a file's id, so that the file counts once through whatever folder it is found.
+"""Decides which of a call's files the simulation has, and the ids of the others.
 
-1. A file is a stored batch if it has that batch's rows, and the id is its path from some folder. A
-   batch stands for only one of a call's files.
-2. Any other file that equals a stored batch, for which the call has no file, is refused. It may
-   have been moved, or be a new reading, and only the caller can say which.
-3. Any other file is new, and its id is its path from the given folder. Its first batch records a
-   key, which the cluster accepts only once. So of two clients that send it at once, under different
-   ids, one is refused and decides again.
+1. A file is a repeat if its real path and its bytes are both those of a stored file. Of a batch
+   that was stored without a path, the id stands for the path.
+2. A file that matches a stored one only in part is refused, until the caller says for that file
+   whether it is the "same" or a "new" one.
+3. Any other file is new. Its key keeps a second client from storing it too.
 """
 
 import contextlib
-import hashlib
-import itertools
 import json
-import threading
-from collections.abc import Callable, Iterator, Sequence
+import os
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from functools import cache
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
-from stratus.client.stored_batches import Known, StoredBatches
-from stratus.client.table_files import InputFile, are_compatible, partitions_of
+from stratus.bounded_map import bounded_map
+from stratus.client.stored_batches import (
+    INDEXING,
+    PATH_MARK,
+    Known,
+    Sighting,
+    StoredBatches,
+    mixed,
+    short_hash,
+)
+from stratus.client.table_files import (
+    Hashes,
+    InputFile,
+    are_compatible,
+    in_real_folder,
+    partitions_of,
+    stem,
+)
 from stratus.errors import ConflictError, InvalidError
+
+#: How many of the refused files a message names.
+MAX_NAMED = 10
 
 
 class Content(Protocol):
@@ -37,17 +54,30 @@ class Choice(NamedTuple):
     """How a file is sent."""
 
     name: str
-    digest: str
-    #: `None` if the simulation has the file, or a part of it.
-    key: str | None = None
+    #: Whether a stored file of that name is known to have its bytes.
+    has_same_bytes: bool = False
+    #: Its key and its source, unless the simulation has those.
+    marks: Mapping[str, str] = {}
+    #: Whether the caller has called it the same as the stored file, which is yet to be recorded.
+    is_answer: bool = False
+
+
+def answers(if_equal: Any, source: Any) -> dict[Path, str]:
+    """What the caller has said, by real path. One word is only for a `source` that is a file."""
+    if isinstance(if_equal, str):
+        if_equal = {source if isinstance(source, str | os.PathLike) else "": if_equal}
+    given = {} if if_equal is None else if_equal
+    if not isinstance(given, Mapping) or any(it not in ("same", "new") for it in given.values()):
+        raise InvalidError('`if_equal` maps the paths of files to "same" or "new".')
+    return {in_real_folder(Path(path)): word for path, word in given.items()}
 
 
 class FileIds:
     """The ids of one call's files. Threads may share it.
 
     Args:
+        stored: It must be up to date.
         batch_sizes: The usual numbers of rows in the first batch of a divided file.
-        if_equal: What the caller has said of the files of rule 2: "same" or "new".
     """
 
     def __init__(
@@ -56,113 +86,174 @@ class FileIds:
         stored: StoredBatches,
         read: Callable[[InputFile], Content],
         batch_sizes: Sequence[int],
-        if_equal: str | None,
+        answers: Mapping[Path, str],
+        threads: int,
     ) -> None:
-        self._stored, self._read = stored, read
-        self._batch_sizes, self._if_equal = batch_sizes, if_equal
-        self._listed_names = {file.name for file in files}
-        self._by_tail: dict[str, list[InputFile]] = {}
+        self._stored, self._read, self._batch_sizes = stored, read, batch_sizes
+        self._answers, self._first_new = answers, stored.count
+        self.hashes: Callable[[InputFile], Hashes] = cache(InputFile.hashes)
+        self._source, self._partitions = cache(_source), cache(partitions_of)
+        self._alike = cache(self._find_alike)
+        readable = [it for it in bounded_map(self._if_readable, files, threads) if it]
+        self._listed = {(self._source(it), self.hashes(it).digest) for it in readable}
+        #: The stored files that no file repeats, by what may link them to one with other bytes.
+        self._gone: dict[tuple[str, Any], set[str]] = defaultdict(set)
+        with INDEXING:
+            #: For each stored name, the file of this call that it stands for.
+            self._owners = {name: it for it in readable if (name := self._repeated(it))}
+            for name, (_, known) in stored.leading.items():
+                for link in _links(name, known, is_repeated=name in self._owners):
+                    self._gone[link].add(name)
+
+    def check(self, files: Sequence[InputFile]) -> None:
+        """Raises if the caller must answer for any of these files, and names them all."""
+        doubts = {}
         for file in files:
-            for tail in file.tails:
-                self._by_tail.setdefault(tail, []).append(file)
-        self._digests: dict[Path, str] = {}
-        self._owners: dict[str, InputFile | None] = {}
-        self._key_holders: dict[str, Path] = {}
-        self._key_lock = threading.Lock()
-
-    def choose(self, file: InputFile, content: Content) -> Choice:
-        """Raises `ConflictError` if the caller must say whether the file is new."""
-        digest = self._digest(file)
-        # Only a new file takes a key, or clients with other listings would number it differently.
-        if name := self._stored_name(file):
-            return Choice(name, digest)
-        # A batch that has arrived since is either seen below, or has this key.
-        key = self._free_key(file, digest)
-        if name := self._stored_name(file):
-            return Choice(name, digest)
-        if self._if_equal != "new" and (other := next(self._doubts(file, content), None)):
-            if self._if_equal == "same":
-                return Choice(other, digest)
-            raise ConflictError(
-                f"{file.path} may be the file that was sent as {other}. If it is, give "
-                'if_equal="same". If it is a new one, give if_equal="new". `stratus run` has '
-                "--if-equal."
-            )
-        return Choice(file.name, digest, key)
-
-    def _stored_name(self, file: InputFile) -> str | None:
-        """The name of rule 1, or else the file's own name if that is taken."""
-        names = self._stored_tails(file)
-        owned = (it for it in names if names == [file.name] or self._owner(it) == file)
-        return next(owned, file.name if file.name in names else None)
-
-    def _digest(self, file: InputFile) -> str:
-        if file.path not in self._digests:
-            self._digests[file.path] = file.digest()
-        return self._digests[file.path]
-
-    def _free_key(self, file: InputFile, digest: str) -> str:
-        """Equal files, such as those of two days with no rain, get the keys in turn."""
-        with self._key_lock:
-            for number in itertools.count():
-                named = json.dumps([digest, file.partitions(), number], sort_keys=True)
-                key = hashlib.sha256(named.encode()).hexdigest()[:16]
-                is_stored = key in self._stored.keys
-                if not is_stored and self._key_holders.setdefault(key, file.path) == file.path:
-                    break
-        return key
-
-    def _stored_tails(self, file: InputFile) -> list[str]:
-        """The stored names that are a file's path from some folder, the longest first."""
-        names = (it for it in file.tails if it in self._stored.in_any_format(it))
-        own = file.partitions()
-        return sorted((it for it in names if partitions_of(it) == own), key=len, reverse=True)
-
-    def _owner(self, name: str) -> InputFile | None:
-        """The call's file for which a stored name stands."""
-        if name not in self._owners:
-            self._owners[name] = self._find_owner(name)
-        return self._owners[name]
-
-    def _find_owner(self, name: str) -> InputFile | None:
-        start, known = self._stored.leading(name)
-
-        def is_free(file: InputFile) -> bool:
-            names = self._stored_tails(file)
-            longer = (it for it in names if len(it) > len(name))
-            return name in names and all(self._owner(it) != file for it in longer)
-
-        def has_bytes(file: InputFile) -> bool:
-            return known.digest is not None and self._digest(file) == known.digest
-
-        def has_rows(file: InputFile) -> bool:
-            return self._read(file).has(start, known)
-
-        files = sorted(filter(is_free, self._by_tail.get(name, ())), key=lambda it: it.name != name)
-        for is_equal, file in itertools.product((has_bytes, has_rows), files):
             # A file that cannot be read is refused in its own turn.
             with contextlib.suppress(InvalidError):
-                if is_equal(file):
-                    return file
+                if isinstance(found := self._decide(file), dict):
+                    doubts[file.path] = found
+        if doubts:
+            raise _refusal(doubts)
+
+    def choose(self, file: InputFile) -> Choice:
+        """Raises `ConflictError` if the caller must answer for the file."""
+        if isinstance(found := self._decide(file), dict):
+            raise _refusal({file.path: found})
+        return found
+
+    def _decide(self, file: InputFile) -> Choice | dict[str, str]:
+        """The choice, or else the matches that stand in its way."""
+        digest, source, stored = self.hashes(file).digest, self._source(file), self._stored
+        answer = self._answer(file)
+        # This may read the file, so it is done without the lock.
+        alike = set() if answer == "new" or self._repeated(file) else self._alike(file)
+        with INDEXING:
+            if name := self._repeated(file):
+                return Choice(name, name not in stored.leading or bool(stored.leading[name][1].key))
+            key = mixed(digest, source) if digest in stored.keys else digest
+            marks = {"key": key, "source": source}
+            if answer == "new" or not (matches := self._matches(file, alike)):
+                is_taken = file.name in stored.leading or stored.parts(file.name)
+                return Choice(f"{file.name}@{key[:8]}" if is_taken else file.name, False, marks)
+            if not answer:
+                return matches
+            # Equal files that were moved together each get a stored file of their own.
+            own = (it for it in matches if self._owners.setdefault(it, file) == file)
+            name = next(own, next(iter(matches)))
+            has_bytes = any(it.name == name for it in self._with_bytes(file))
+            return Choice(name, has_bytes, marks, is_answer=True)
+
+    def _if_readable(self, file: InputFile) -> InputFile | None:
+        with contextlib.suppress(InvalidError):
+            self.hashes(file)
+            return file
         return None
 
-    def _doubts(self, file: InputFile, content: Content) -> Iterator[str]:
-        """The stored names of rule 2."""
-        if not content.count:
-            return
-        stored = self._stored
-        # The batches of earlier releases have no digest, and may have any id through a link.
-        sizes = {content.count, *(it for it in self._batch_sizes if it < content.count)}
-        old = set().union(*map(stored.old_ending_at, sizes))
-        namesakes = set().union(*map(stored.in_any_format, file.tails))
-        if not file.is_table:
-            namesakes |= stored.old_called(file.path.name) - self._listed_names
-        moved = stored.with_digest(self._digest(file))
-        for name in [*sorted(moved), *sorted(namesakes | old)]:
-            if not are_compatible(partitions_of(name), file.partitions()):
-                continue
-            start, known = stored.leading(name)
-            # An earlier release may have read other rows from the same file.
-            is_reread = known.is_from_earlier_release and name in namesakes
-            if (name in moved or is_reread or content.has(start, known)) and not self._owner(name):
-                yield name
+    def _answer(self, file: InputFile) -> str | None:
+        return self._answers.get(in_real_folder(file.path)) if self._answers else None
+
+    def _with_bytes(self, file: InputFile) -> set[Sighting]:
+        hashes, with_digest = self.hashes(file), self._stored.with_digest
+        return with_digest(hashes.digest) | with_digest(hashes.named(file.path.name))
+
+    def _repeated(self, file: InputFile) -> str | None:
+        """The stored name of rule 1."""
+        hashes, earlier = self.hashes(file), self._stored.from_path(self._source(file))
+        if earlier or file.name not in self._stored.leading:
+            return earlier.get(hashes.digest)
+        if (known := self._stored.leading[file.name][1]).key:
+            return file.name if known.source == hashes.named(file.path.name) else None
+        # With no digest, the rows are compared when the file is sent.
+        return None if self._answer(file) == "new" else file.name
+
+    def _matches(self, file: InputFile, alike: set[str]) -> dict[str, str]:
+        """The stored names of rule 2, the likeliest first, each with what the file shares."""
+        hashes, stored = self.hashes(file), self._stored
+        # Equal files that one call brings are not compared with each other, whoever stores them.
+        equal = {
+            it.name
+            for it in self._with_bytes(file)
+            if it.sequence < self._first_new or (it.source, hashes.digest) not in self._listed
+        }
+        found = {
+            "the bytes, but not the path,": {it for it in equal if self._fits(it, file)},
+            "the name or the rows": alike,
+            "the path, but not the bytes,": {*stored.from_path(self._source(file)).values()},
+            "the id": {file.name} & stored.leading.keys(),
+        }
+
+        def likeness(name: str) -> tuple[int, str]:
+            steps = zip(name.split("/")[::-1], file.path.parts[::-1], strict=False)
+            return -sum(one == other for one, other in steps), name
+
+        matches: dict[str, str] = {}
+        for what, names in found.items():
+            matches |= {it: what for it in sorted(names, key=likeness) if it not in matches}
+        return matches
+
+    def _fits(self, name: str, file: InputFile) -> bool:
+        """Partitions are a part of the rows, so equal bytes in two of them are other rows."""
+        return are_compatible(self._partitions(name), file.partitions())
+
+    def _find_alike(self, file: InputFile) -> set[str]:
+        """The stored files that this may be, if it was saved anew or an earlier release sent it."""
+
+        def gone(link: str, value: Any = None) -> set[str]:
+            return {it for it in self._gone.get((link, value), ()) if self._fits(it, file)}
+
+        leading, hashes = self._stored.leading, self.hashes(file)
+        found = set().union(*(gone("tail", it) for it in file.tails))
+        # An earlier release may have read other rows from the same volume.
+        found |= set() if file.is_table else gone("old name", file.path.name)
+        renamed = (it for it in gone("0.3.0") if leading[it][1].ack.sent_rows)
+        found |= {it for it in renamed if leading[it][1].source == hashes.named(_base_name(it))}
+        namesakes, old = gone("stem", stem(file.path.name)), gone("old")
+        if not (namesakes or old) or not (content := self._read(file)).count:
+            return found
+        ends = {content.count, *self._batch_sizes}
+        for name in (namesakes | old) - found:
+            start, known = leading[name]
+            parts = self._stored.parts(name)
+            own_ends = {start + known.ack.sent_rows, *map(sum, parts.items())}
+            if (own_ends & ends or (parts and name in namesakes)) and content.has(start, known):
+                found.add(name)
+        return found
+
+
+def _source(file: InputFile) -> str:
+    """The hash of a file's real path. Links may give one file several sets of partitions."""
+    place = [str(in_real_folder(file.path)), file.partitions()]
+    return PATH_MARK + short_hash(json.dumps(place, sort_keys=True))[len(PATH_MARK) :]
+
+
+def _base_name(name: str) -> str:
+    return name.rpartition("/")[2]
+
+
+def _links(name: str, known: Known, *, is_repeated: bool) -> list[tuple[str, Any]]:
+    own = name.removesuffix(f"@{(known.key or '')[:8]}")
+    links: list[tuple[str, Any]] = [("stem", stem(_base_name(own)))]
+    if is_repeated:
+        # With no digest, the file that has its id may yet prove to be another.
+        return [] if known.key else links
+    if not known.has_path:
+        links += [("tail", name.removeprefix("/"))] + ([("0.3.0", None)] if known.key else [])
+    if known.is_from_earlier_release:
+        links += [("old", None), ("old name", _base_name(name))]
+    return links
+
+
+def _refusal(doubts: Mapping[Path, Mapping[str, str]]) -> ConflictError:
+    firsts = [(path, *next(iter(it.items()))) for path, it in doubts.items()]
+    lines = [f"{path} has {what} of the file that was sent as {it}." for path, it, what in firsts]
+    more = [f"So have {len(lines) - MAX_NAMED} more files."] if len(lines) > MAX_NAMED else []
+    path = str(firsts[0][0])
+    advice = (
+        f'Answer for each file, once: if_equal={{{path!r}: "same"}} if its rows are those that '
+        'were sent, or "new" if all of them are to count. Or move it away. The error\'s `files` '
+        "lists them, and `stratus run` has --if-equal FILE same|new."
+    )
+    refusal = ConflictError("\n".join([*lines[:MAX_NAMED], *more, advice]))
+    refusal.files = tuple(doubts)
+    return refusal

@@ -8,25 +8,27 @@ wait for each other.
 
 import contextlib
 import operator
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
+from dataclasses import replace
 from functools import cache, partial
+from pathlib import Path
 from typing import Any
 
 from stratus import errors
-from stratus.bounded_map import bounded_map
+from stratus.bounded_map import bounded_map, cores
 from stratus.client import batches
 from stratus.client.division import Division, Sizes, division
 from stratus.client.file_ids import Choice, FileIds
 from stratus.client.history import Ack
-from stratus.client.sending import Job, Sender
-from stratus.client.stored_batches import Known, StoredBatches
+from stratus.client.sending import Job, Sender, naming
+from stratus.client.stored_batches import Known, StoredBatches, answer_id
 from stratus.client.table_files import InputFile, Rows, count_rows
 from stratus.progress import bar
 
 
 class OvertakenError(errors.ConflictError):
-    """Another client has stored a file's key, so the file's id must be chosen again."""
+    """Another client has stored a file's key or id, so the file's id must be chosen again."""
 
 
 class _Table:
@@ -62,6 +64,7 @@ class Ingestion:
 
     Args:
         read_volume: Gives the table of a file that is neither Parquet nor CSV.
+        answers: What the caller has said of files that match stored ones in part.
     """
 
     def __init__(
@@ -71,23 +74,32 @@ class Ingestion:
         files: Sequence[InputFile],
         batch_rows: int,
         read_volume: Callable[[InputFile], Any] | None = None,
+        answers: Mapping[Path, str] | None = None,
     ) -> None:
         self._sender, self._stored, self._read_volume = sender, stored, read_volume
         self._sizes = Sizes(batch_rows, sender.small_rows, sender.divides_small)
         usual = batch_rows, sender.small_rows, batches.DEFAULT_BATCH_ROWS
-        self._ids = FileIds(files, stored, self._content, usual, sender.if_equal)
+        self._answered: set[InputFile] = set()
+        self._update()
+        self._ids = FileIds(files, stored, self._content, usual, answers or {}, cores())
+        #: Raises unless the caller has answered for all that need it among some of the files.
+        self.check = self._ids.check
 
     def send_tables(
         self, files: Sequence[InputFile], threads: int, progress: bool | None
     ) -> list[Ack]:
         """Sends some of the Parquet and CSV files."""
+        self.check(files)
         # A CSV file's rows are not known until it has been read.
         counts = [count_rows(file.path) for file in files if not file.csv]
         total = sum(counts) if len(counts) == len(files) else None
         small = False
         while True:
             try:
-                return run_jobs(self.jobs(files, threads, small=small), threads, progress, total)
+                acks = run_jobs(self.jobs(files, threads, small=small), threads, progress, total)
+                for file in files:
+                    self._record_answer(file)
+                return acks
             except OvertakenError:
                 continue
             except errors.Error as refusal:
@@ -99,9 +111,12 @@ class Ingestion:
         """Sends one of the other files, given its table."""
         while True:
             self._update()
-            choice = self._ids.choose(file, _Volume(self._sender, table))
+            choice = self._ids.choose(file)
             with contextlib.suppress(OvertakenError):
-                return self._send_first(choice, choice.name, table, self._sender.find(choice.name))
+                known = self._sender.find(choice.name)
+                ack = self._send_first(file, choice, choice.name, table, known)
+                self._record_answer(file)
+                return ack
 
     def jobs(
         self, files: Iterable[InputFile], threads: int, *, small: bool = False
@@ -124,10 +139,11 @@ class Ingestion:
 
     def _divide(self, file: InputFile, sizes: Sizes) -> tuple[Choice, Division]:
         table = _Table(self._sender, self._sender.rows(file))
+        self._ids.hashes(file).check_unchanged()
         self._update()
-        choice = self._ids.choose(file, table)
-        parts = self._stored.parts(choice.name)
-        divided = division(table.rows, choice.name, choice.digest, sizes, self._sender.find, parts)
+        choice = self._ids.choose(file)
+        parts, find = self._stored.parts(choice.name), self._sender.find
+        divided = division(table.rows, choice.name, choice.has_same_bytes, sizes, find, parts)
         if (size := divided.other_size) and divided.known and table.has(0, divided.known):
             raise errors.ConflictError(
                 f"{choice.name} was first sent with other values: only its first {size} rows. It "
@@ -147,7 +163,9 @@ class Ingestion:
         may_be_known = file.known is not None or bool(file.gaps)
         for start, table in file.batches():
             if start == 0:
-                send = partial(self._send_first, choice, file.first_id, table, file.known)
+                send = partial(
+                    self._send_first, file.rows.file, choice, file.first_id, table, file.known
+                )
             else:
                 id = f"{file.name}#{start}"
                 send = partial(self._send_after, before, id, table, may_be_known)
@@ -157,13 +175,33 @@ class Ingestion:
             else:
                 yield send
 
-    def _send_first(self, choice: Choice, id: str, table: Any, known: Known | None) -> Ack:
-        options = {"key": choice.key, "source": choice.digest} if choice.key else {}
+    def _send_first(
+        self, file: InputFile, choice: Choice, id: str, table: Any, known: Known | None
+    ) -> Ack:
+        with self._deciding_again(file, choice), naming(id):
+            batch = self._sender.prepare(table, id)
+            self._ids.hashes(file).check_unchanged()
+            if choice.is_answer:
+                self._answered.add(file)
+                return self._sender.send(batch, known)
+            return self._sender.send(replace(batch, options=choice.marks), known)
+
+    def _record_answer(self, file: InputFile) -> None:
+        """Stores the new path of a file, once all its rows have proved to be the stored ones."""
+        if file in self._answered:
+            self._update()
+            if (choice := self._ids.choose(file)).is_answer:
+                with self._deciding_again(file, choice):
+                    id = answer_id(choice.name, choice.marks["key"])
+                    self._sender.send_empty(id, choice.marks)
+
+    @contextlib.contextmanager
+    def _deciding_again(self, file: InputFile, choice: Choice) -> Iterator[None]:
         try:
-            return self._sender.send_table(id, table, known, options)
+            yield
         except errors.ConflictError as refusal:
             self._update()
-            if choice.key in self._stored.keys:
+            if self._ids.choose(file) != choice:
                 raise OvertakenError(str(refusal)) from None
             raise
 

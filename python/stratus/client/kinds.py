@@ -8,8 +8,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from stratus.client.batch_ids import without_dictionary
-from stratus.client.column_labels import check_like_fields
+from stratus.client.column_labels import check_like_fields, without_dictionary
 from stratus.client.column_types import DIRECTION, spelt_like, usable_types
 from stratus.client.columns import (
     floats,

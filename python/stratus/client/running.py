@@ -86,7 +86,6 @@ class Running(Reading):
                 Or it is new, and differs from plain Python on a sample of its input.
         """
         until = commit_at(until, self.time_axis)
-        self._unnamed.end_retries()
         request: dict[str, Any] = {"until": until}
         if stop is not None:
             position(stop, (it["name"] for it in self._description["model"]["statistics"]))

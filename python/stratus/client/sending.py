@@ -3,7 +3,7 @@
 import contextlib
 import copy
 import json
-import os
+import secrets
 import subprocess
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
@@ -13,7 +13,6 @@ from urllib.parse import urlencode
 
 from stratus import binary, errors
 from stratus.client import batches, kinds
-from stratus.client.batch_ids import default_id, spelt_values
 from stratus.client.column_types import usable_types
 from stratus.client.columns import with_ranges_applied
 from stratus.client.connections import body_bytes
@@ -23,12 +22,16 @@ from stratus.client.members import Labels
 from stratus.client.stored_batches import BatchesFrom, Known
 from stratus.client.table_files import InputFile, Rows
 from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport, segment
-from stratus.client.unnamed import UnnamedInput
+from stratus.client.unnamed import UnnamedInput, may_be_repeat
 from stratus.grid import Grid, for_kernel
 from stratus.time_axis import TimeAxis
 
 #: Sends one batch.
 Job = Callable[[], Ack]
+
+
+class TakenError(errors.ConflictError):
+    """A batch's id belongs to equal values from another source."""
 
 
 @dataclass(frozen=True)
@@ -54,12 +57,6 @@ class Booking:
         options = vars(self) | {"reach": self.reach and ",".join(map(str, self.reach))}
         return urlencode({key: value for key, value in options.items() if value is not None})
 
-    def id_suffix(self) -> str:
-        """The end of a default id: one table that is booked in two ways is two batches."""
-        reach = self.reach and "x".join(map(str, self.reach))
-        parts = {"at": self.at, "for": self.lifetime, "within": reach}
-        return "".join(f"-{word}{value}" for word, value in parts.items() if value)
-
     def fits(self, ack: Ack) -> bool:
         """Whether a stored batch takes part in the iterations that this asks for."""
         is_same = (self.lifetime, self.reach) == (ack.lifetime, ack.reach)
@@ -72,9 +69,9 @@ class Batch:
 
     id: str
     body: batches.Pieces
-    #: Whether its id is the default.
+    #: Whether it is yet to get a default id.
     is_unnamed: bool = False
-    #: More of the request's query, such as a file's `key`.
+    #: Its `source` and its `key`. A stored batch of its id is the same only if it has these too.
     options: Mapping[str, str] = field(default_factory=dict)
 
     def copied(self) -> "Batch":
@@ -101,12 +98,7 @@ class Sender:
         grid: Grid,
         handle: Handle,
         booking: Booking,
-        if_equal: str | None = None,
     ) -> None:
-        if if_equal not in (None, "same", "new"):
-            raise errors.InvalidError(f'`if_equal` is "same" or "new", not {if_equal!r}.')
-        #: What the caller has said of input that equals a stored batch.
-        self.if_equal = if_equal
         self.batches_from = handle.batches_from
         self._transport, self._grid, self._handle, self._booking = transport, grid, handle, booking
         self._path = f"/v1/simulations/~{description['identity']}"
@@ -115,6 +107,8 @@ class Sender:
         self._attributes = description["metadata"].get("fields", {})
         self._outside = description["model"]["outside"]
         self._kinds = [kind["name"] for kind in description["model"]["kinds"]]
+        self._default_ids: list[str] = []
+        self._stored_fingerprints: dict[str, str | None] = {}
         self._labels = Labels.from_metadata(description["metadata"])
         #: The most rows in a batch that any node takes.
         self.small_rows = batches.rows_for_any_node(self._fields)
@@ -124,9 +118,8 @@ class Sender:
     def prepare(self, observations: Any, id: str | None) -> Batch:
         """Encodes a table. The body may refer to the table's memory."""
         observations = self._labels.aligned_table(observations, self._fields)
-        if id is None:
-            return self._with_default_id(observations)
-        return Batch(id, batches.encode(self._adapted(observations), self._fields, self._grid))
+        body = batches.encode(self._adapted(observations), self._fields, self._grid)
+        return Batch(id or "", body, is_unnamed=id is None)
 
     def every_row(self, observations: Any) -> batches.Pieces:
         """Encodes a table with all its rows, also those that a batch would leave out."""
@@ -141,23 +134,6 @@ class Sender:
             table = with_ranges_applied(table, self._fields)
         return kinds.adapted(table, self._kinds, self._schema, self._grid, self._attributes)
 
-    def _with_default_id(self, given: Any) -> Batch:
-        """The id covers the whole table as it was given, and not only what the model takes."""
-        if self.if_equal == "new":
-            raise errors.InvalidError('if_equal="new" is for files. Give each table an `id`.')
-        model = self._fields, self._grid
-        file = InputFile.of(given) if isinstance(given, str | os.PathLike) else None
-        whole = self.rows(file).table() if file and self._kinds else given
-        whole = batches.rereadable(whole, *model)
-        adapted = self._adapted(whole)
-        body = batches.encode(adapted, *model)
-        kept = batches.all_columns(adapted, body, *model)
-        columns = kept if adapted is whole else batches.all_columns(whole, body, *model) | kept
-        if file:
-            columns = file.partition_columns(max(map(len, columns.values()))) | columns
-        id = default_id(columns | spelt_values(columns)) + self._booking.id_suffix()
-        return Batch(id, body, is_unnamed=True)
-
     def rows(self, file: InputFile) -> Rows:
         """A file's rows, as far as the simulation can use them."""
         types = usable_types(self._fields, self._grid, self._kinds)
@@ -169,30 +145,38 @@ class Sender:
             ack = self._send_unnamed(batch)
         else:
             ack = known.ack if known and self._is_same(known, batch) else self._upload(batch)
-        self._handle.unnamed.note(ack)
         self._handle.sent(ack, batch.body)
         return ack
 
     def _send_unnamed(self, batch: Batch) -> Ack:
-        unnamed = self._handle.unnamed
-        if not (known := self.find(batch.id)):
-            unnamed.check_new_table(self._booking.id_suffix(), self.batches_from)
-        elif self.if_equal != "same":
-            unnamed.check_repeat(known, is_booked=self._booking.at is not None)
-        with unnamed.sending(batch.id):
-            # An earlier release may have made other rows of the same values.
-            return known.ack if known and known.is_from_earlier_release else self._upload(batch)
+        id = self._handle.unnamed.next_id(self._booking.query(), batch.body, self.batches_from)
+        self._default_ids.append(id)
+        with self.as_one_call():
+            try:
+                # Only this call has this source, so it is told apart from its own retries.
+                return self._upload(replace(batch, id=id, options={"source": secrets.token_hex(8)}))
+            except TakenError:
+                raise may_be_repeat(id) from None
 
-    def send_table(
-        self,
-        id: str | None,
-        table: Any,
-        known: Known | None = None,
-        options: Mapping[str, str] | None = None,
-    ) -> Ack:
+    @contextlib.contextmanager
+    def as_one_call(self) -> Iterator[None]:
+        """If the block raises, the tables with no id that were sent are refused from then on."""
+        try:
+            yield
+        except BaseException:
+            self._handle.unnamed.take_back(self._default_ids)
+            raise
+
+    def send_empty(self, id: str, options: Mapping[str, str]) -> None:
+        """Stores a batch with no rows, which is no input of the caller's."""
+        unbooked = copy.copy(self)
+        unbooked._booking = Booking(lifetime=1)
+        unbooked._upload(Batch(id, batches.empty(self._fields), options=options))
+
+    def send_table(self, id: str | None, table: Any, known: Known | None = None) -> Ack:
         """Encodes and sends one of many tables."""
-        with _naming(id):
-            return self.send(replace(self.prepare(table, id), options=options or {}), known)
+        with naming(id):
+            return self.send(self.prepare(table, id), known)
 
     def find(self, id: str) -> Known | None:
         """The batch with this id, if the simulation has it."""
@@ -210,16 +194,18 @@ class Sender:
                 raise errors.InvalidError("`ingest` takes paths, or (id, observations) pairs.")
             id, table = pair
             if copy:
-                with _naming(id):
+                with naming(id):
                     batch = self.prepare(table, id).copied()
-                yield partial(_naming(id)(self.send), batch)
+                yield partial(naming(id)(self.send), batch)
             else:
                 yield partial(self.send_table, id, table)
 
     def has_fingerprint(self, known: Known, fingerprint: str | None) -> bool:
         """Whether a stored batch has this one."""
-        stored = known if known.fingerprint else self.find(known.ack.id)
-        return stored is not None and stored.fingerprint == fingerprint
+        if (id := known.ack.id) not in self._stored_fingerprints:
+            stored = known if known.fingerprint else self.find(id)
+            self._stored_fingerprints[id] = stored.fingerprint if stored else None
+        return fingerprint is not None and self._stored_fingerprints[id] == fingerprint
 
     def fingerprint(self, table: Any, drops_rows: bool) -> str | None:
         """That of a table's batch. With `drops_rows`, also if this sender would refuse the rows."""
@@ -247,14 +233,15 @@ class Sender:
             if isinstance(refusal, errors.UnavailableError):
                 raise
             raise batches.explained(refusal, self._grid) from None
-        return Ack.from_json(json.loads(answer))
+        if not _has_options(known := Known.from_json(json.loads(answer)), batch):
+            raise TakenError(f"Another client has just sent other input as {batch.id}.")
+        return known.ack
 
     def _is_same(self, known: Known, batch: Batch) -> bool:
         """False if that cannot be told here. A node then compares the upload."""
         with contextlib.suppress(errors.LaunchError):
-            return self._booking.fits(known.ack) and known.fingerprint == self._fingerprint(
-                batch.body
-            )
+            fits = self._booking.fits(known.ack) and _has_options(known, batch)
+            return fits and known.fingerprint == self._fingerprint(batch.body)
         return False
 
     def _fingerprint(self, body: batches.Pieces) -> str | None:
@@ -282,8 +269,12 @@ class Sender:
         return None if done.returncode else done.stdout.decode().strip()
 
 
+def _has_options(known: Known, batch: Batch) -> bool:
+    return batch.options.items() <= {"key": known.key, "source": known.source}.items()
+
+
 @contextlib.contextmanager
-def _naming(id: str | None) -> Iterator[None]:
+def naming(id: str | None) -> Iterator[None]:
     """Says in a refusal which of many batches it was for."""
     try:
         yield

@@ -36,7 +36,7 @@ class SimulationBase:
         mesh = stated_mesh(description)
         self.shape = (*self._stored_shape[:-2], mesh["cells"]) if mesh else self._stored_shape
         self._position = Position(description, is_at_start=is_at_start)
-        self._unnamed = UnnamedInput(description["batch_count"])
+        self._unnamed = UnnamedInput(description, is_at_start=is_at_start)
         #: The tags that it has set, each with its commit if an earlier run had moved it further.
         self._own_tags: dict[str, int | None] = {}
 

@@ -5,7 +5,7 @@ import hashlib
 import os
 import re
 from collections.abc import Collection, Iterator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -35,7 +35,7 @@ class InputFile:
     #: The id of its batch: its path from the folder that was given, or from above its partitions.
     name: str
     #: How to read it, if it is a CSV file.
-    csv: Csv | None = None
+    csv: Csv | None = field(default=None, hash=False)
 
     @classmethod
     def of(cls, given: str | os.PathLike[str], inside: Path | None = None) -> Self:
@@ -73,27 +73,23 @@ class InputFile:
         tails = ("/".join(parts[start:]) for parts in ways for start in range(1, len(parts)))
         return frozenset([self.name, *tails])
 
-    def digest(self) -> str:
-        """A hash of its base name and its bytes. Digests are stored, so it must never change."""
+    def hashes(self) -> "Hashes":
+        """Reads all its bytes."""
         # A Zarr store is one radar volume.
         inner = sorted(it for it in self.path.rglob("*") if it.is_file())
-        whole = hashlib.sha256()
+        version, parts = _version(self.path), []
         try:
             for path in inner or [self.path]:
                 with path.open("rb") as file:
-                    whole.update(os.fsencode(path.relative_to(self.path.parent)) + b"\0")
-                    whole.update(hashlib.file_digest(file, "sha256").digest())
+                    within = os.fsencode(f"/{path.relative_to(self.path)}" if inner else "")
+                    parts.append(within + b"\0" + hashlib.file_digest(file, "sha256").digest())
         except OSError as error:
             raise InvalidError(f"Cannot read {self.path}: {error.strerror}.") from error
-        return whole.hexdigest()[:16]
+        return Hashes(self.path, version, parts)
 
     def partitions(self) -> dict[str, str]:
         """The values that its folders, such as `day=3`, give to all its rows."""
         return partitions_of(self.name)
-
-    def partition_columns(self, rows: int) -> dict[str, pa.Array]:
-        """Its partitions as the columns that they were made of: numbers, or else text."""
-        return {name: pa.repeat(_unwritten(it), rows) for name, it in self.partitions().items()}
 
 
 def stem(name: str) -> str:
@@ -136,15 +132,6 @@ def _from_partition(way: tuple[str, ...], own: tuple[str, ...]) -> str:
     return next(iter(fitting or (names if names and "=" in way[-1] else ())), "/".join(own))
 
 
-def _unwritten(text: str) -> pa.Scalar:
-    """The value that a writer of partitions spells like this."""
-    for number in int, float:
-        with contextlib.suppress(ValueError, OverflowError):
-            if str(number(text)) == text:
-                return pa.scalar(number(text))
-    return pa.scalar(None if text == _NULL_PARTITION else text, pa.string())
-
-
 class _Version(NamedTuple):
     """What changes when a file is written or replaced."""
 
@@ -158,6 +145,33 @@ def _version(path: Path) -> _Version | None:
         found = path.stat()
         return _Version(found.st_ino, found.st_size, found.st_mtime_ns)
     return None
+
+
+class Hashes(NamedTuple):
+    """The hashes of a file's bytes. Their digests are stored, so they must never change."""
+
+    path: Path
+    version: _Version | None
+    parts: list[bytes]
+
+    @property
+    def digest(self) -> str:
+        """It depends on the bytes alone."""
+        return self.named("")
+
+    def named(self, base_name: str) -> str:
+        """The digest that 0.3.0 gave these bytes under this name."""
+        whole = b"".join(os.fsencode(base_name) + part for part in self.parts)
+        return hashlib.sha256(whole).hexdigest()[:16]
+
+    def check_unchanged(self) -> None:
+        """Raises unless what has been read from the path since has these hashes."""
+        _check_version(self.path, self.version)
+
+
+def _check_version(path: Path, version: _Version | None) -> None:
+    if _version(path) != version:
+        raise InvalidError(f"{path} changed while it was read. Send it again.")
 
 
 class Rows:
@@ -224,8 +238,7 @@ class Rows:
             self._check_unchanged()
 
     def _check_unchanged(self) -> None:
-        if _version(self.file.path) != self._version:
-            raise InvalidError(f"{self.file.path} changed while it was read. Send it again.")
+        _check_version(self.file.path, self._version)
 
     def _with_partitions(self, rows: Any) -> Any:
         for key, text in self.file.partitions().items():
