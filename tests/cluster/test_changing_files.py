@@ -17,6 +17,7 @@ from stratus.client.sending import Sender
 
 FOLDERS = [".", "in", "in/monday", "in/tuesday"]
 NAMES = ["a.parquet", "b.parquet", "c.parquet"]
+WAYS = ["stay", "move", "rename", "copy", "edit"]
 #: The rows of each reading. The ingests divide them into two batches.
 ROWS = 3
 
@@ -118,16 +119,22 @@ def test_files_that_change_between_ingests_count_once(cluster, sim, tmp_path, se
     assert_counted(sim, [*lab.sent.values()])
 
 
-@pytest.mark.parametrize("moment", ["rows", "prepare", "_upload"])
-@pytest.mark.parametrize("way", ["stay", "move", "rename", "copy", "edit"])
-@pytest.mark.parametrize("other_folder", ["in", "."])
+RACES = {*itertools.product(["rows", "prepare", "_upload"], WAYS, ["in", "."])}
+#: `known_issues/test_client.py` has this one.
+OPEN_RACE = "_upload", "edit", "."
+
+
+@pytest.mark.parametrize(("moment", "way", "other_folder"), sorted(RACES - {OPEN_RACE}))
 def test_a_file_that_changes_during_two_clients_ingests_counts_once(
-    cluster, sim, tmp_path, monkeypatch, request, moment, way, other_folder
+    cluster, sim, tmp_path, monkeypatch, moment, way, other_folder
 ):
+    race(cluster, sim, tmp_path, monkeypatch, moment, way, other_folder)
+
+
+def race(cluster, sim, tmp_path, monkeypatch, moment, way, other_folder):
+    """Just before one client's `Sender` calls `moment`, the file changes and another ingests it."""
     lab, outcomes = Lab(tmp_path, 0), Counter()
     lab.write(path := tmp_path / "in/monday/a.parquet", Reading(1, 1))
-    if (way, moment, other_folder) == ("edit", "_upload", "."):
-        pytest.skip("KNOWN")
 
     def attempt(client, folder):
         try:

@@ -93,7 +93,7 @@ class FileIds:
         self._answers, self._first_new = answers, stored.count
         self.hashes: Callable[[InputFile], Hashes] = cache(InputFile.hashes)
         self._source, self._partitions = cache(_source), cache(partitions_of)
-        self._alike = cache(self._find_alike)
+        self._with_rows = cache(self._find_with_rows)
         readable = [it for it in bounded_map(self._if_readable, files, threads) if it]
         self._listed = {(self._source(it), self.hashes(it).digest) for it in readable}
         #: The stored files that no file repeats, by what may link them to one with other bytes.
@@ -127,7 +127,7 @@ class FileIds:
         digest, source, stored = self.hashes(file).digest, self._source(file), self._stored
         answer = self._answer(file)
         # This may read the file, so it is done without the lock.
-        alike = set() if answer == "new" or self._repeated(file) else self._alike(file)
+        alike = set() if answer == "new" or self._repeated(file) else self._with_rows(file)
         with INDEXING:
             if name := self._repeated(file):
                 return Choice(name, name not in stored.leading or bool(stored.leading[name][1].key))
@@ -139,8 +139,8 @@ class FileIds:
             if not answer:
                 return matches
             # Equal files that were moved together each get a stored file of their own.
-            own = (it for it in matches if self._owners.setdefault(it, file) == file)
-            name = next(own, next(iter(matches)))
+            best = [it for it in matches if matches[it] == next(iter(matches.values()))]
+            name = next((it for it in best if self._owners.setdefault(it, file) == file), best[0])
             has_bytes = any(it.name == name for it in self._with_bytes(file))
             return Choice(name, has_bytes, marks, is_answer=True)
 
@@ -176,11 +176,15 @@ class FileIds:
             for it in self._with_bytes(file)
             if it.sequence < self._first_new or (it.source, hashes.digest) not in self._listed
         }
+        # The digests of 0.3.0 cover the base name, which may have changed.
+        old = ((it, stored.leading[it][1]) for it in self._gone_by(file, "0.3.0"))
+        equal |= {it for it, known in old if known.source == hashes.named(_base_name(it))}
         found = {
             "the bytes, but not the path,": {it for it in equal if self._fits(it, file)},
-            "the name or the rows": alike,
+            "the rows": alike,
             "the path, but not the bytes,": {*stored.from_path(self._source(file)).values()},
             "the id": {file.name} & stored.leading.keys(),
+            "the name": self._with_name(file),
         }
 
         def likeness(name: str) -> tuple[int, str]:
@@ -196,23 +200,25 @@ class FileIds:
         """Partitions are a part of the rows, so equal bytes in two of them are other rows."""
         return are_compatible(self._partitions(name), file.partitions())
 
-    def _find_alike(self, file: InputFile) -> set[str]:
-        """The stored files that this may be, if it was saved anew or an earlier release sent it."""
+    def _gone_by(self, file: InputFile, link: str, value: Any = None) -> set[str]:
+        return {it for it in self._gone.get((link, value), ()) if self._fits(it, file)}
 
-        def gone(link: str, value: Any = None) -> set[str]:
-            return {it for it in self._gone.get((link, value), ()) if self._fits(it, file)}
-
-        leading, hashes = self._stored.leading, self.hashes(file)
-        found = set().union(*(gone("tail", it) for it in file.tails))
+    def _with_name(self, file: InputFile) -> set[str]:
+        """The stored files with no path whose ids this one could have had, whatever their rows."""
+        found = set().union(*(self._gone_by(file, "tail", it) for it in file.tails))
         # An earlier release may have read other rows from the same volume.
-        found |= set() if file.is_table else gone("old name", file.path.name)
-        renamed = (it for it in gone("0.3.0") if leading[it][1].ack.sent_rows)
-        found |= {it for it in renamed if leading[it][1].source == hashes.named(_base_name(it))}
-        namesakes, old = gone("stem", stem(file.path.name)), gone("old")
+        return found if file.is_table else found | self._gone_by(file, "old name", file.path.name)
+
+    def _find_with_rows(self, file: InputFile) -> set[str]:
+        """The stored files that this may be, if it was saved anew or an earlier release sent it."""
+        leading, found = self._stored.leading, set[str]()
+        namesakes = self._gone_by(file, "stem", stem(file.path.name))
+        namesakes.update(filter(leading.get, self._stored.from_path(self._source(file)).values()))
+        old = self._gone_by(file, "old")
         if not (namesakes or old) or not (content := self._read(file)).count:
             return found
         ends = {content.count, *self._batch_sizes}
-        for name in (namesakes | old) - found:
+        for name in namesakes | old:
             start, known = leading[name]
             parts = self._stored.parts(name)
             own_ends = {start + known.ack.sent_rows, *map(sum, parts.items())}
@@ -238,7 +244,8 @@ def _links(name: str, known: Known, *, is_repeated: bool) -> list[tuple[str, Any
         # With no digest, the file that has its id may yet prove to be another.
         return [] if known.key else links
     if not known.has_path:
-        links += [("tail", name.removeprefix("/"))] + ([("0.3.0", None)] if known.key else [])
+        links.append(("tail", name.removeprefix("/")))
+        links += [("0.3.0", None)] if known.key and known.ack.sent_rows else []
     if known.is_from_earlier_release:
         links += [("old", None), ("old name", _base_name(name))]
     return links
