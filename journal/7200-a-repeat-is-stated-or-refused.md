@@ -1,6 +1,6 @@
 # 7200. Whether a table or a file is a repeat is stated, or the call is refused
 
-Status: current
+Status: replaced by 11600
 
 ## The problem
 

@@ -154,7 +154,7 @@ def race(cluster, sim, tmp_path, monkeypatch, moment, way, other_folder):
 
     before_first_call(monkeypatch, Sender, moment, overtake)
     attempt(sim, tmp_path / "in")
-    assert outcomes == ({"taken": 2} if way == "stay" else {"taken": 1, "refused": 1})
+    assert outcomes == ({"taken": 2} if way == "stay" else {"taken": 1, "refused": 1}), outcomes
     assert_counted(sim, [10 if way == "edit" else 1])
 
 
@@ -168,6 +168,15 @@ def test_equal_files_that_get_one_id_from_two_clients_at_once_are_not_merged(
         sim.ingest(one)
     sim.ingest(one, if_equal="new")
     assert sim.run(1)["θ"][0] == 2
+
+
+def test_equal_files_count_once_each_in_whatever_order_two_clients_reach_them(
+    cluster, sim, tmp_path, monkeypatch
+):
+    *_, last = (written(tmp_path / f"in/day-{day}/rain.csv") for day in range(4))
+    before_first_call(monkeypatch, Sender, "_upload", lambda: cluster.open(sim.name).ingest(last))
+    assert {*sim.ingest(tmp_path, threads=1)} == {*sim.batches()}
+    assert sim.run(1)["θ"][1] == 4 * 0.25
 
 
 @pytest.mark.parametrize("is_dated", [False, True])

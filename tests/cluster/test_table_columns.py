@@ -84,10 +84,9 @@ def test_a_column_may_have_only_nulls(sim):
 def test_a_table_counts_once_however_its_numbers_and_dates_are_spelt(sim, tmp_path):
     table = TABLE.assign(station=[72357, 3], seen=pd.Timestamp("2026-05-01T06:00"))
     table.to_csv(tmp_path / "a.csv", index=False)
-    ack = sim.observe(table)
+    ack = sim.observe(table, "a")
     for form in tmp_path / "a.csv", table.assign(value=[Decimal("12.0"), Decimal("40.00")]):
-        assert sim.observe(form) == ack
-    assert sim.observe(table.assign(station=["72357", "03"])) != ack
+        assert sim.observe(form, "a") == ack
 
 
 @pytest.fixture

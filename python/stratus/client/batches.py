@@ -7,6 +7,7 @@ import io
 import itertools
 import os
 from collections.abc import Collection, Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
