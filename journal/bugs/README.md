@@ -763,6 +763,11 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11510](11510-a-list-of-tags-was-read-as-times.md) A list of tags was read as a list of times
 - [11511](11511-an-index-before-an-axis-gave-another-cell.md) An index before the start of an axis gave another cell
 - [11515](11515-the-reference-assigned-every-member.md) The reference assigned every member in place of one
+- [11601](11601-a-days-file-was-dropped-for-an-equal-one.md) A day's file was dropped for an equal one
+- [11602](11602-one-answer-dropped-every-later-equal-file.md) One answer dropped every later equal file
+- [11603](11603-a-changed-file-counted-twice.md) A corrected or recompressed file counted twice
+- [11604](11604-two-clients-stored-equal-files-twice.md) Two clients stored equal files twice
+- [11605](11605-equal-readings-with-no-id-counted-once.md) Equal readings with no id counted once
 
 ## Files and the filter
 

@@ -18,8 +18,6 @@ import stratus
 from cluster.test_scripts_again import halving
 from stratus.client.transport import Transport
 
-pytestmark = pytest.mark.filterwarnings("ignore:An equal table was sent")
-
 RULES = [stratus.Below("miss", below) for below in (0.3, 0.01, -1)]
 WEIGHTS = {
     "observe": 5, "book": 1, "assign": 1, "run": 3, "start": 1, "rule": 6,

@@ -39,9 +39,9 @@ def test_every_kind_of_table_is_the_same_batch(simulation, tmp_path):
     assert acks == {stratus.Ack("a/b ü?", sequence=0, first_iteration=1, rows=400)}
 
 
-def test_equal_content_counts_again_only_under_another_id(simulation):
+def test_equal_content_counts_again_under_another_id_or_none(simulation):
     acks = [simulation.observe(CASE.batch(0), id=id) for id in ("a", "b", "a", None, None)]
-    assert [ack.sequence for ack in acks] == [0, 1, 0, 2, 2]
+    assert [ack.sequence for ack in acks] == [0, 1, 0, 2, 3]
 
 
 def spoiled(column, row, value):

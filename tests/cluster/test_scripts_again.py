@@ -519,7 +519,7 @@ def test_the_command_keeps_its_output_if_the_newest_file_is_gone(cluster, name, 
     )
     (tmp_path / "in").mkdir()
     for number in 1, 2:
-        (newest := tmp_path / f"in/{number}.csv").write_text("x,site\n1,a\n")
+        (newest := tmp_path / f"in/{number}.csv").write_text(f"x,site\n1,a{number}\n")
         assert exported() == number
     newest.unlink()
     assert exported() == 2

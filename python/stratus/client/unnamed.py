@@ -86,7 +86,7 @@ def may_be_repeat(id: str) -> ConflictError:
     """The refusal of a table that may be this stored one, or one that was sent after it."""
     return ConflictError(
         "This table has no id, and may repeat one from another handle or from a call that raised, "
-        f"such as {id}. If it does, give it that batch's id, which `sim.batches()` lists. If it "
+        f"such as {id}. If it does, give `id=` that batch's id, which `sim.batches()` lists. If it "
         "is new, give it an id of its own."
     )
 
