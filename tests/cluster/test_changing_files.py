@@ -103,7 +103,7 @@ class Lab:
 
 
 def assert_counted(sim, values):
-    assert sum(ack.rows for ack in sim.batches()) == ROWS * len(values)
+    assert sum(ack.rows for ack in sim.batches()) == ROWS * len(values), "lost or counted twice"
     assert sim.run(1)["θ"].values[:ROWS].tolist() == [sum(values)] * ROWS
 
 

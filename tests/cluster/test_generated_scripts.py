@@ -152,8 +152,18 @@ def play(cluster, name, calls, results, requests=None):
     return None, count["requests"]
 
 
-def keeps_as_much(after, before):
-    """Whether only the retention has grown, as an earlier call of a refused script can make it."""
+def half_changed(call, index):
+    """The tags that a call leaves set or removed if it is killed between its two requests."""
+    names = {"retag": f"moving-{call.number % 2}", "temporary": f"temporary-{index}"}
+    return {names[call.kind]} if call.kind in names and not call.is_explicit else set()
+
+
+def keeps_as_much(after, before, unfinished):
+    """Whether a refused script's earlier calls have only grown the retention, or finished tags."""
+    after, before = (
+        it | {"tags": {name: at for name, at in it["tags"].items() if name not in unfinished}}
+        for it in (after, before)
+    )
     old, new = (
         float("inf") if it["retention"] is None else it["retention"] for it in (before, after)
     )
@@ -167,7 +177,7 @@ def check(cluster, name, dice, outcomes):
     whole = standing(cluster, f"{name}-once")
     kills = [dice.randint(1, requests + 1) for _ in range(dice.randint(0, 3))]
     halving(cluster, name, retention=1000)
-    done = 0
+    done, unfinished = 0, set()
     for requests in *kills, None, None:
         # A run that a killed script has asked for may be under way when it starts again.
         before, results = dice.random() < 0.7 and standing(cluster, name), []
@@ -177,9 +187,11 @@ def check(cluster, name, dice, outcomes):
             assert not calls[len(results)].is_explicit
             assert any(edit in str(refusal) for edit in EDITS)
             if before and len(results) <= done:
-                assert keeps_as_much(standing(cluster, name), before)
+                assert keeps_as_much(standing(cluster, name), before, unfinished)
         elif requests is None:
             assert standing(cluster, name) == whole
+        elif len(results) < len(calls):
+            unfinished |= half_changed(calls[len(results)], len(results))
         outcomes["refused" if refusal else "killed" if len(results) < len(calls) else "same"] += 1
         done = max(done, len(results))
     for it in name, f"{name}-once":

@@ -22,5 +22,5 @@ def test_a_small_statistic_is_compared_too():
 def test_a_file_that_is_edited_during_its_upload_counts_once(cluster, name, tmp_path, monkeypatch):
     """A second client that finds the edited file through another folder stores it too."""
     sim = summing(cluster, name, lifetime=1)
-    with defect(match="taken"):
+    with defect(match="counted twice"):
         race(cluster, sim, tmp_path, monkeypatch, *OPEN_RACE)
