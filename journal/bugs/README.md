@@ -768,6 +768,11 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11603](11603-a-changed-file-counted-twice.md) A corrected or recompressed file counted twice
 - [11604](11604-two-clients-stored-equal-files-twice.md) Two clients stored equal files twice
 - [11605](11605-equal-readings-with-no-id-counted-once.md) Equal readings with no id counted once
+- [11606](11606-an-opened-export-was-replaced-during-a-start.md) An opened export was replaced during a start
+- [11607](11607-ctrl-c-left-an-exports-draft.md) Ctrl-C left an export's draft for good
+- [11608](11608-a-repeated-script-read-the-present.md) A repeated script exported the forecast over its analysis
+- [11609](11609-wait-hung-past-a-rule.md) `wait` hung past a rule
+- [11610](11610-the-command-left-out-a-file-beyond-until.md) The command left out a file beyond `--until`
 
 ## Files and the filter
 

@@ -140,7 +140,7 @@ def run(
     a stock model, such as `storm`. Each file is a batch named after it, so on a cluster that
     stays up, the same command again sends only what is new and carries on from the last commit.
     A simulation that has already run goes on without a file that is refused. The command names
-    each such file, and its exit status is 1.
+    each such file, and each that waits beyond --until, and its exit status is 1.
     """
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
@@ -175,6 +175,9 @@ def run(
 
             slice(state).figure.savefig(plot, dpi=150)  # type: ignore[union-attr]
             click.echo(f"Wrote {plot}.")
+    for ack in acks:
+        if ack.rows and ack.first_iteration > until:
+            refusals.append(f"{ack.id} waits for iteration {ack.first_iteration}. Raise --until.")
     if refusals:
         raise InvalidError(
             "The run went on without all or part of these files:\n" + "\n".join(refusals)

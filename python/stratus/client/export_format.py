@@ -106,7 +106,7 @@ def write(state: State, folder: Path, progress: bool | None) -> Written:
         else:
             values = state.window(field.name, field.variable.dtype, box)
         name, content = field.chunk(box, values)
-        written.chunks[name] = write_durably(folder / name, content)
+        written.chunks[name] = write_durably(folder, name, content)
         return values.nbytes
 
     def describe() -> int:

@@ -280,6 +280,8 @@ class Initial:
         native.pack(_bytes(cells), [np.broadcast_to(it, (*axes, it.shape[-1])) for it in columns])
         if self._version and fields.version(self._source) != self._version:
             raise _replaced(self._source)
+        if self._exports:
+            self._exports.check_not_replaced()
         return cells
 
     def _prepared(self, source: Any, shape: Sequence[int] | None, *, may_copy: bool) -> Given:

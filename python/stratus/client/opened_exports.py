@@ -16,6 +16,7 @@ class OpenedExports:
 
     def __init__(self) -> None:
         self._checked: set[str] = set()
+        self._watches: dict[str, Callable[[], None] | None] = {}
         self._lock = threading.Lock()
 
     def check(self, source: Any, fields: Mapping[str, Any]) -> None:
@@ -33,6 +34,8 @@ class OpenedExports:
             arrays_behind([it for it in fields.values() if not is_labelled(it) or it.encoding])
         )
         for array in lazy:
+            if (group := str(array.store_path).rpartition("/")[0]) not in self._watches:
+                self._watches.setdefault(group, export_store.watch(array))
             self._once(str(array.store_path), partial(export_store.check_array, array))
         # Values that are in memory lead nowhere, but their Dataset may name its folder.
         if stated and name and Path(name).is_dir():
@@ -45,6 +48,11 @@ class OpenedExports:
                 raise export_store.damaged(
                     store, "its manifest is of another commit than the Dataset"
                 )
+
+    def check_not_replaced(self) -> None:
+        """Raises unless all that has been read so far is from the exports that were checked."""
+        for check in filter(None, self._watches.copy().values()):
+            check()
 
     def _once(self, where: str, check: Callable[[], None]) -> None:
         with self._lock:

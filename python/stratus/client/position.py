@@ -33,6 +33,13 @@ class Position:
         self._last_input = 0
         #: The last rule that was met since the last input, and its commit.
         self._met: dict[Below, int] = {}
+        #: The last commit that it has waited for, and the furthest that it has not waited for.
+        self._waited: int | None = None
+        self._requested = 0
+        #: The sequence after that of its latest input.
+        self._batch_count = 0
+        #: How far its last run with a rule may go, if it has not waited for that run.
+        self.rule_until = 0
         self._may_repeat = is_at_start and max(committed(found), found["until"]) > found["first"]
         self._is_sending = self._has_booked = self._has_sent = self._has_repeated = False
 
@@ -44,12 +51,33 @@ class Position:
         """
         return self._may_repeat and (self._has_repeated or not self._has_sent)
 
+    @property
+    def is_in_the_past(self) -> bool:
+        """Whether the newest commit may be later than it was at this point of an earlier run."""
+        return self.is_behind and self.commit < max(committed(self._found), self._found["until"])
+
+    @property
+    def own_newest(self) -> int | None:
+        """The newest commit, by the handle's own calls. `None` if they leave that open."""
+        return self.commit if self._waited == self.commit >= self._requested else None
+
+    @property
+    def lacks_input(self) -> bool:
+        """Whether an earlier run may have sent batches after those that the handle has sent."""
+        return self.is_behind and self._batch_count < self._found["batch_count"]
+
+    def note_request(self, until: int, *, has_rule: bool) -> None:
+        """The handle has asked for a run, and does not wait for it."""
+        with _NOTING:
+            self._requested, self.rule_until = max(self._requested, until), until if has_rule else 0
+
     def note_input(self, ack: Ack, *, is_booked: bool) -> None:
         """A batch or an assignment was sent, for the first time or again."""
         with _NOTING:
             self._has_sent, self._met = True, {}
             self._has_repeated |= ack.sequence < self._found["batch_count"]
             self._has_booked |= is_booked
+            self._batch_count = max(self._batch_count, ack.sequence + 1)
             if not is_booked:
                 # Batches that are sent together may arrive in any order.
                 others = self._rule_start if self._is_sending else None
@@ -75,7 +103,8 @@ class Position:
         with _NOTING:
             self.commit, self._is_sending = max(self.commit, commit), False
             self._may_repeat &= commit <= committed(self._found)
-            self._has_repeated |= commit > self._found["first"]
+            if commit > self._found["first"]:
+                self._has_repeated, self._waited = True, self.commit
             self._met = {met: commit} if met else self._met
             if self._rule_start is not None:
                 self._rule_start = max(self._rule_start, commit)

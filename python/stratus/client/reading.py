@@ -50,7 +50,7 @@ class Reading(SimulationBase):
             else:
                 commits = [self._resolve(it, status["tags"]) for it in iteration]
             return Series(self._transport, status, commits).dataset()
-        return self._state(iteration).dataset()
+        return self._state(self._or_newest(iteration)).dataset()
 
     def window(self, field: str, /, **indexers: Any) -> "xr.DataArray":
         """The values of `read()[field].isel(**indexers)`, fetched at once.
@@ -72,7 +72,7 @@ class Reading(SimulationBase):
 
         if iteration is None and "iteration" in products:
             iteration = products.pop("iteration")
-        return Derivation(self, iteration, products).compute()
+        return Derivation(self, self._or_newest(iteration, "derive"), products).compute()
 
     def url(self, iteration: int | str | None = None) -> str:
         """A commit's Zarr store, at a node that is up. Log in with `cluster.storage_options`."""
@@ -80,7 +80,8 @@ class Reading(SimulationBase):
             raise errors.InvalidError(
                 f"{self.name} is on a mesh, so it has no Zarr URL. Use `read` or `export`."
             )
-        node, _, taken = pin(self._transport, self._path, self._which(iteration))
+        which = self._which(self._or_newest(iteration, "url"))
+        node, _, taken = pin(self._transport, self._path, which)
         return node + taken["zarr"]
 
     def export(
@@ -95,7 +96,7 @@ class Reading(SimulationBase):
 
         With `overwrite` it replaces an earlier export, in one step, but never anything else.
         """
-        path, iteration = local_path(path), self._meant(iteration)
+        path, iteration = local_path(path), self._meant(self._or_newest(iteration, "export"))
         try:
             state = self._state(iteration)
         except errors.ExpiredError:
@@ -176,6 +177,21 @@ class Reading(SimulationBase):
         except errors.UnavailableError:
             return None
         return {it["iteration"]: it["digest"] for it in page["commits"]}.get(iteration)
+
+    def _or_newest(self, iteration: Any, call: str | None = None) -> Any:
+        """`iteration`, or else the commit that a repeated script had as the newest at this point.
+
+        If the handle's calls do not show that, a `call` is refused, and others get the present.
+        """
+        if iteration is not None or not self._position.is_in_the_past:
+            return iteration
+        if (own := self._position.own_newest) is None and call:
+            raise errors.ConflictError(
+                f"{self.name} is further than this handle, which may be a script that runs again. "
+                f"Give `{call}` its commit as `iteration=`. For the newest, use "
+                f"`cluster.open({self.name!r}).{call}`."
+            )
+        return own
 
     def _meant(self, iteration: Any) -> Any:
         """`iteration`, or the commit that this handle has given that tag."""

@@ -112,9 +112,11 @@ class Running(Reading):
         if not status:
             path = f"{self._path}/run"
             status = self._transport.change("POST", path, request, timeout_s=asking_s)
+        self._position.rule_until = 0
         if not stop:
             self._position.note_run(until)
         if not wait:
+            self._position.note_request(until, has_rule=stop is not None)
             return None
         # xarray is slow to import, so that is done while the cluster computes.
         importlib.import_module("stratus.client.state")
@@ -130,12 +132,18 @@ class Running(Reading):
     def wait(
         self, until: Any, *, timeout_s: float | None = None, progress: bool | None = False
     ) -> int:
-        """Waits for commit `until`, but does not request it. Returns the newest commit."""
+        """Waits for commit `until`, but does not request it. Returns the newest commit.
+
+        Raises:
+            CancelledError: A stop rule has ended the run before that commit.
+        """
         until = commit_at(until, self.time_axis)
         limit = Limit(timeout_s)
         status = first_status(self._transport, self._path, until, limit)
+        waiting = Wait(self._transport, status, until, asked=False)
+        waiting.was_due |= until <= self._position.rule_until
         with naming_cells(lambda: self.grid):
-            newest = Wait(self._transport, status, until, asked=False).finish(limit, progress)
+            newest = waiting.finish(limit, progress)
         self._position.note_commit(until)
         return newest
 

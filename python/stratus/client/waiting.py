@@ -63,6 +63,8 @@ class Wait:
         self._stop, self._unchecked = stop, status["stop_from"] if stop else until
         #: The commit that ends the wait, as far as is known now.
         self.goal = until
+        #: Whether a run has been on its way to that iteration.
+        self.was_due = False
 
     def finish(self, limit: Limit, progress: bool | None) -> int:
         """Returns the newest commit, once the iteration is committed."""
@@ -131,6 +133,12 @@ class Wait:
             raise errors.CancelledError(
                 f"{self._name} was cancelled, and stops at iteration {status['until']}. "
                 "`run` carries on from there."
+            )
+        self.was_due |= status["until"] >= self._until
+        if self.was_due and status["stopped_at"] == status["until"] < self._until:
+            raise errors.CancelledError(
+                f"A rule has stopped {self._name} at iteration {status['until']}, before "
+                f"{self._until}. Read that commit, or call `run` to carry on from there."
             )
 
     def _timed_out(self, timeout_s: float, seen: int) -> errors.UnavailableError:
