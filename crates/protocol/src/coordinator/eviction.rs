@@ -11,7 +11,7 @@ pub(super) fn is_stored(ledger: &Ledger, sim: &Simulation, iteration: Iteration)
     ledger.checkpoints.contains_key(&sim.state(iteration))
 }
 
-/// The leased commits that take more room than they may. Each of them can be recomputed.
+/// The leased commits that take more room or time than they may. Each of them can be recomputed.
 pub(super) fn to_evict(ledger: &Ledger, sim: &Simulation) -> Vec<Iteration> {
     if sim.leases.is_empty() {
         return Vec::new();
@@ -31,7 +31,11 @@ pub(super) fn to_evict(ledger: &Ledger, sim: &Simulation) -> Vec<Iteration> {
         }
     }
     held.retain(|&k| ledger.can_recompute(sim, k));
-    waiting.retain(|&k| !sim.leases[&k].is_evicted && must_expire_first(ledger, sim, k));
+    // A lease with no copies keeps its anchor from expiring. Once it is evicted, it keeps only its span.
+    let is_unasked = |k| k < sim.oldest_due() && !sim.leases[&k].wants_replay;
+    waiting.retain(|&k| {
+        !sim.leases[&k].is_evicted && (is_unasked(k) || must_expire_first(ledger, sim, k))
+    });
     held.into_iter().chain(waiting).filter(|k| !sim.forking.contains(k)).collect()
 }
 

@@ -1,50 +1,100 @@
-//! The order in which a simulation's lost commits are replayed, one at a time.
+//! The order in which a simulation's lost commits are replayed. It has one replay at a time.
+//!
+//! A replay costs a plan and a move of blocks, so one *turn* goes through all the commits of a queue
+//! that are computed from the same source. Repairs and requests have a queue each, and take turns.
 //!
 //! Oldest first is cheapest, since each replay then goes on from the last. But readers of old
-//! commits could keep a newer one waiting for ever. So commits are served in rounds: those that are
-//! wanted when a round begins, oldest first. Later requests wait for the next round.
-//!
-//! A round of many readers can still take minutes, while a tag, a fork or an anchor lacks its copies.
-//! So such durable commits have rounds of their own, and the two kinds take turns.
+//! commits could keep a newer one waiting for ever. So each queue is served in rounds: the commits
+//! that are wanted when a round begins, oldest first. Later ones wait for the next round.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Iteration, SimId};
 
+/// A lost commit that has to be computed again. It can be in both queues. If it is in neither, its
+/// reader seems to have gone, and it waits until both are empty.
+#[derive(Clone, Copy)]
+pub(super) struct Wanted {
+    pub iteration: Iteration,
+    /// The newest readable commit before it.
+    pub source: Iteration,
+    /// The priority of a replay that ends here.
+    pub priority: i32,
+    pub is_durable: bool,
+    /// Whether a client may be waiting for it.
+    pub is_requested: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Queue {
+    Repairs,
+    Requests,
+    Deserted,
+}
+
+impl Wanted {
+    pub fn is_pressing(&self) -> bool {
+        self.is_durable || self.is_requested
+    }
+
+    fn is_in(&self, queue: Queue) -> bool {
+        match queue {
+            Queue::Repairs => self.is_durable,
+            Queue::Requests => self.is_requested,
+            Queue::Deserted => !self.is_pressing(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ReplayRounds(BTreeMap<SimId, Rounds>);
 
-/// The commits that are left in a simulation's two rounds.
 #[derive(Default)]
 struct Rounds {
-    durable: BTreeSet<Iteration>,
-    leased: BTreeSet<Iteration>,
-    was_last_durable: bool,
+    /// The commits that are left in each queue's round.
+    left: BTreeMap<Queue, BTreeSet<Iteration>>,
+    was_last_repair: bool,
+    /// The source of the last turn.
+    source: Option<Iteration>,
 }
 
 impl ReplayRounds {
-    /// Which of the `wanted` commits to replay next.
+    /// Begins a turn, and returns its commits. They ascend, as `wanted` must. `fitting` says how many
+    /// of some commits one turn may make, which is at least one.
     pub fn next(
         &mut self,
         sim: SimId,
-        wanted: impl IntoIterator<Item = Iteration>,
-        is_durable: impl Fn(&Iteration) -> bool,
-    ) -> Option<Iteration> {
-        let (durable, leased) = wanted.into_iter().partition(is_durable);
+        wanted: &[Wanted],
+        fitting: impl Fn(&[Wanted]) -> usize,
+    ) -> Vec<Wanted> {
         let mut rounds = self.0.remove(&sim).unwrap_or_default();
-        let durable = first_of(&mut rounds.durable, durable);
-        let leased = first_of(&mut rounds.leased, leased);
-        let first = if rounds.was_last_durable { leased.or(durable) } else { durable.or(leased) }?;
+        let mut order = [Queue::Repairs, Queue::Requests, Queue::Deserted];
+        order[..2].rotate_left(rounds.was_last_repair.into());
+        let Some(queue) = order.into_iter().find(|&queue| wanted.iter().any(|it| it.is_in(queue)))
+        else {
+            return Vec::new();
+        };
+        let queued = Vec::from_iter(wanted.iter().copied().filter(|it| it.is_in(queue)));
+        let left = rounds.left.entry(queue).or_default();
+        let start =
+            queued.iter().position(|it| left.contains(&it.iteration)).unwrap_or_else(|| {
+                *left = queued.iter().map(|it| it.iteration).collect();
+                0
+            });
+        let first = queued[start];
+        let is_alike = |it: &Wanted| (it.source, it.priority) == (first.source, first.priority);
+        let mut turn = Vec::from_iter(queued.into_iter().skip(start).take_while(is_alike));
+        turn.truncate(fitting(&turn));
+        left.retain(|&k| turn.last().is_some_and(|last| k > last.iteration));
+        (rounds.was_last_repair, rounds.source) = (queue == Queue::Repairs, Some(first.source));
         self.0.insert(sim, rounds);
-        Some(first)
+        turn
     }
 
-    /// Notes that a commit is being replayed, and so has had its turn.
-    pub fn note_replay(&mut self, sim: SimId, iteration: Iteration, is_durable: bool) {
-        let Some(rounds) = self.0.get_mut(&sim) else { return };
-        let round = if is_durable { &mut rounds.durable } else { &mut rounds.leased };
-        round.retain(|&k| k > iteration);
-        rounds.was_last_durable = is_durable;
+    /// The commit from which the running replay began. If this leader did not start it, the turn
+    /// counts from `done`.
+    pub fn source_of_turn(&mut self, sim: SimId, done: Iteration) -> Iteration {
+        *self.0.entry(sim).or_default().source.get_or_insert(done)
     }
 
     /// Ends the rounds of all other simulations.
@@ -53,37 +103,67 @@ impl ReplayRounds {
     }
 }
 
-/// The oldest commit of a round that is still wanted. If there is none, a new round begins.
-fn first_of(round: &mut BTreeSet<Iteration>, wanted: BTreeSet<Iteration>) -> Option<Iteration> {
-    let left = &*round & &wanted;
-    *round = if left.is_empty() { wanted } else { left };
-    round.first().copied()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const SIM: SimId = SimId(1);
+
+    fn request(iteration: Iteration) -> Wanted {
+        let source = iteration / 50 * 50;
+        Wanted { iteration, source, priority: 0, is_durable: false, is_requested: true }
+    }
+
+    fn repair(iteration: Iteration) -> Wanted {
+        Wanted { is_durable: true, is_requested: false, ..request(iteration) }
+    }
+
+    fn next(rounds: &mut ReplayRounds, wanted: &[Wanted]) -> Vec<Iteration> {
+        rounds.next(SIM, wanted, |_| 3).iter().map(|it| it.iteration).collect()
+    }
+
+    fn all_turns(wanted: &[Wanted]) -> Vec<Vec<Iteration>> {
+        let (mut rounds, mut wanted) = (ReplayRounds::default(), wanted.to_vec());
+        let turns = std::iter::from_fn(|| {
+            let turn = next(&mut rounds, &wanted);
+            wanted.retain(|it| !turn.contains(&it.iteration));
+            (!turn.is_empty()).then_some(turn)
+        });
+        turns.collect()
+    }
+
     #[test]
     fn an_older_commit_that_is_wanted_later_waits_for_the_next_round() {
-        let (mut rounds, sim) = (ReplayRounds::default(), SimId(1));
-        assert_eq!(rounds.next(sim, [70, 90], |_| false), Some(70));
-        rounds.note_replay(sim, 70, false);
-        assert_eq!(rounds.next(sim, [10, 70, 90], |_| false), Some(90));
-        assert_eq!(rounds.next(sim, [10, 70, 95], |_| false), Some(10));
-        assert_eq!(rounds.next(sim, [], |_| false), None);
+        let mut rounds = ReplayRounds::default();
+        assert_eq!(next(&mut rounds, &[70, 190].map(request)), [70]);
+        assert_eq!(next(&mut rounds, &[10, 70, 190].map(request)), [190]);
+        assert_eq!(next(&mut rounds, &[10, 70, 295].map(request)), [10]);
+        assert!(next(&mut rounds, &[]).is_empty());
         assert!(rounds.0.is_empty());
     }
 
     #[test]
     fn durable_and_leased_commits_take_turns() {
-        let (mut rounds, sim) = (ReplayRounds::default(), SimId(1));
-        let (mut wanted, mut order) = (BTreeSet::from([1, 2, 3, 4, 428, 437]), Vec::new());
-        while let Some(k) = rounds.next(sim, wanted.clone(), |&k| k > 400) {
-            rounds.note_replay(sim, k, k > 400);
-            wanted.remove(&k);
-            order.push(k);
-        }
-        assert_eq!(order, [428, 1, 437, 2, 3, 4]);
+        let wanted = [request(1), request(52), request(103), repair(428), repair(537)];
+        assert_eq!(all_turns(&wanted), [[428], [1], [537], [52], [103]]);
+    }
+
+    #[test]
+    fn a_turn_has_the_commits_of_one_source_and_one_priority() {
+        let urgent = Wanted { priority: 1, ..request(30) };
+        let wanted = [request(1), request(20), urgent, request(40), request(51)];
+        assert_eq!(all_turns(&wanted), [vec![1, 20], vec![30], vec![40], vec![51]]);
+    }
+
+    #[test]
+    fn commits_that_do_not_fit_in_a_turn_stay_in_its_round() {
+        let (mut rounds, wanted) = (ReplayRounds::default(), [1, 2, 3, 4].map(request));
+        assert_eq!([(); 2].map(|_| next(&mut rounds, &wanted)), [vec![1, 2, 3], vec![4]]);
+    }
+
+    #[test]
+    fn a_deserted_commit_comes_last() {
+        let deserted = Wanted { is_requested: false, ..request(1) };
+        assert_eq!(all_turns(&[deserted, request(60), request(110)]), [[60], [110], [1]]);
     }
 }

@@ -36,6 +36,7 @@ mod quick_runs;
 mod racks;
 mod relays;
 mod relief;
+mod replays;
 mod requesters;
 mod rescue;
 mod responses;

@@ -52,11 +52,11 @@ impl FailureDetector {
         self.nodes.remove(&node);
     }
 
-    /// Updates the timeout. The leader itself was paused for `stalled`, so reports are due later by
-    /// up to that time.
-    pub fn review(&mut self, stalled: Duration, now: Time) {
-        for heartbeat in self.nodes.values_mut() {
-            heartbeat.due = (heartbeat.due + stalled).min(heartbeat.due.max(now));
+    /// Updates the timeout. The leader itself may have been paused, so each node's report is due later
+    /// by up to its `excuse`.
+    pub fn review(&mut self, excuse: impl Fn(NodeId) -> Duration, now: Time) {
+        for (&node, heartbeat) in &mut self.nodes {
+            heartbeat.due = (heartbeat.due + excuse(node)).min(heartbeat.due.max(now));
             if now >= heartbeat.longest_delay.1 + MEMORY {
                 heartbeat.longest_delay = (Duration::ZERO, now);
             }
