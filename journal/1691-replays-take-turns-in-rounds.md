@@ -11,6 +11,8 @@ Status: current
 | the next commit after the last one served | readers who follow the head would keep an old commit waiting |
 | **rounds**: all that is wanted when a round begins, oldest first | chosen |
 
+[11100](11100-where-repair-spent-its-time.md) made a turn serve several commits.
+
 The other three were reasoned about, and not built. A request now waits for two rounds at most. A new leader begins a new round.
 Under disk pressure the oldest commit still goes first, since its replay frees an anchor.
 

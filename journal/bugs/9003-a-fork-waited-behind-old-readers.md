@@ -15,4 +15,4 @@ that a reader had asked for, from 13 on, and served them oldest first at about 3
 
 **What remains.** The same audit failed again in a full run of 4681b6fe, with eight nodes and their clients on three saturated cores. The count fell from 1,299 to 42 in 49 s, and reached zero after 101 s.
 It then rose again, probably for new tags and forks, before every node had reported zero twice. Meanwhile replays advanced by about two iterations a second, most of them with a new plan.
-Replays that go through several wanted commits with one plan might end it. That was not built, and the test is unchanged.
+Replays that go through several wanted commits with one plan might end it. That was not built, and the test is unchanged. [11100](../11100-where-repair-spent-its-time.md) found the causes.
