@@ -199,11 +199,9 @@ fn a_slow_log_does_not_put_off_the_repair_of_a_lost_disk() {
 #[test]
 fn the_small_blocks_of_a_tag_are_copied_at_once_beside_a_busy_run() {
     each_seed(|seed| {
-        // A forecast would go first.
-        let mut scene = Scene::new(seed, 5, |it| (it.retention, it.priority) = (1000, 0));
+        let mut scene = quick_scene(seed, 5, 1000, None);
         let sim = scene.sim;
         scene.world.await_repair();
-        scene.world.set_message_time(SECOND / 10_000);
         scene.world.set_times(SECOND / 2, SECOND / 1000);
         scene.start_running(100_000);
         scene.world.until("it commits", |it| it.ledger().simulations[&sim].committed >= Some(3));
