@@ -9,8 +9,8 @@ Area: copies and disks
 **Cause.** Beside a run, repair copies two blocks at a time, and then pauses for four times as long as the copy took. That spares the links. But a small block's copy only waits for a processor and a flush,
 so the pause multiplied that wait. Each fork needed 20 s for its third copies.
 
-**Fix.** Small blocks are copied 32 at a time with no pause, as small batches are. The blocks of new anchors are still paced.
-A first version also paced them beside a forecast. That failed `repair_that_is_behind_does_not_rest_for_a_slow_disk`, since repair then took six times as long as in an idle cluster.
+**Fix.** Small blocks are copied 32 at a time with no pause, as small batches are.
+A first version still paced the blocks of new anchors. It failed `repair_that_is_behind_does_not_rest_for_a_slow_disk`, since a round claims its copies only when the paced ones have ended.
 That test's blocks no longer reach the pause, so `large_copies_that_are_behind_do_not_rest_for_a_slow_disk` now catches its planted bug.
 
 **Test.** `the_small_blocks_of_a_tag_are_copied_at_once_beside_a_busy_run`: 3 s, where it took 23 to 27.
