@@ -9,7 +9,7 @@ import pytest
 import stratus
 from cluster.cases import assert_same_bits, eventually, nudging
 from cluster.test_racks import SMALL, destroy
-from cluster.voting import CASE, ask, complaint, declare_lost, start, voting
+from cluster.voting import CASE, ask, complaint, cut_power, declare_lost, start, voting
 
 
 def batch_named(id):
@@ -18,6 +18,10 @@ def batch_named(id):
 
 def state_of(cluster, node):
     return next(it["status"] for it in cluster.status()["nodes"] if it["url"] == node.url)
+
+
+def has_drained(node):
+    return (node.dir / "drained").exists()
 
 
 def kill_and_await(cluster, *nodes):
@@ -72,13 +76,14 @@ def one_stalls_while_two_drain(cluster, _simulation, sent):
     for number in range(8):
         offer(cluster, cluster.nodes[number % 2], sent, f"batch-{number}", 1)
     members = len(cluster.status()["nodes"])
-    destroy([first, second])
+    cut_power([first, second])
     for node in draining:
         node.kill()
-    if members < 5 or any((node.dir / "drained").exists() for node in draining):
-        pytest.skip("a machine has left, so two lost disks are more than is promised")
+    # Once a machine has left, the other four promise to survive only one lost disk.
+    has_left = members < 5 or any(map(has_drained, draining))
+    destroy(lost := [first] if has_left else [first, second])
     stalled.resume()
-    return [first, second]
+    return lost
 
 
 def only_the_large_rack_runs(cluster, _simulation, sent):
@@ -109,7 +114,7 @@ def can_read(cluster, node):
 
 def recover(cluster, lost):
     """Starts every machine that has not left, and declares `lost` if a voter asks for that."""
-    left = [node for node in cluster.nodes if (node.dir / "drained").exists()]
+    left = [node for node in cluster.nodes if has_drained(node)]
     start(node for node in cluster.nodes if node not in left)
     survivors = [node for node in cluster.nodes if node not in left + lost]
     addresses = {node.address for node in lost}
@@ -146,6 +151,8 @@ def test_nothing_is_lost_with_two_disks_or_a_rack(machines, racks, history):
         eventually(lambda: cluster.status()["lacking_copies"] == 0)
         destroy(lost := history(cluster, simulation, sent))
         recover(cluster, lost)
+        members = {it["url"] for it in cluster.status()["nodes"]}
+        assert not any(has_drained(node) and node.url in members for node in cluster.nodes)
         stored = sorted(simulation.batches(), key=lambda ack: ack.sequence)
         assert all(ack in stored for ack in sent.values())
         assert_same_bits(simulation.read(1), before)

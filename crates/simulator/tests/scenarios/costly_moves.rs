@@ -164,6 +164,5 @@ fn return_empty(mut scene: Scene) {
         scene.world.run(scene.sim, cycle * CYCLE).unwrap();
         share
     });
-    println!("SHARES {shares:.2?}");
     assert!((0.3..0.6).contains(&shares[0]) && shares[3] > 0.65, "{shares:?}");
 }

@@ -37,6 +37,11 @@ fn is_readable(scene: &Scene, iteration: Iteration) -> bool {
     scene.world.ledger().is_readable(scene.simulation().state(iteration))
 }
 
+fn await_loss(scene: &mut Scene, iteration: Iteration) {
+    let state = scene.simulation().state(iteration);
+    scene.world.until("the commit is lost", |it| !it.ledger().is_readable(state));
+}
+
 fn first_holders(scene: &Scene, iteration: Iteration) -> Vec<HostId> {
     let holders = scene.world.ledger().checkpoints[&scene.simulation().state(iteration)].holders(0);
     holders.into_iter().map(|node| scene.host_of(node)).collect()
@@ -68,7 +73,7 @@ fn after_two_lost_disks_nobody_waits_for_commits_that_no_reader_has_asked_for() 
             lease(&mut scene, iteration);
         }
         scene.world.await_repair();
-        // A small read leases a commit that is not on disk, and so keeps the anchors since.
+        // A small read leases a commit that is not on disk.
         scene.world.run(sim, 130).unwrap();
         lease(&mut scene, 125);
         let (holders, leader) = (first_holders(&scene, 119), scene.world.leader().unwrap());
@@ -80,9 +85,7 @@ fn after_two_lost_disks_nobody_waits_for_commits_that_no_reader_has_asked_for() 
             .for_each(|host| scene.world.start(host));
         scene.world.until("it leads", |it| it.leader().is_some());
         scene.world.call(Request::Run { sim, until: 270 }).unwrap();
-        while is_readable(&scene, 119) {
-            scene.world.pass(SECOND / 10);
-        }
+        await_loss(&mut scene, 119);
         scene.world.run(sim, 270).unwrap();
         scene.world.pass(SECOND);
         let runs = scene.world.ledger().runs_of(sim).count();
@@ -142,9 +145,7 @@ fn with_many_lost_commits(seed: u64) -> Scene {
 fn a_kept_commit_is_read_after_one_replay_through_many_lost_ones() {
     each_seed(|seed| {
         let mut scene = with_many_lost_commits(seed);
-        while is_readable(&scene, 85) {
-            scene.world.pass(SECOND / 100);
-        }
+        await_loss(&mut scene, 85);
         ask_for(&mut scene, 85, 300 * SECOND);
         let (replays, _) = replayed_until(&mut scene, |it| is_readable(it, 85));
         assert!(replays <= 3, "{replays} replays");
