@@ -28,3 +28,7 @@ The leader's log of commits and plans was laid beside each change of `lacking_co
 A long turn makes way once it has stored a commit 50 iterations on. So a request waits for at most about 100 iterations of each turn before it, and stopping a turn loses fewer than 50.
 
 **The cost.** A whole read of a commit that was leased by a small read, and has expired since, now starts its replay when it asks. A silent node is marked down sooner on a slow cluster, so it has to rejoin after a pause that the slow log used to hide.
+
+**A side effect.** Quicker copies changed the history of `a_machine_that_returns_empty_*`, and one seed's first share went from 0.59 to 0.61, where it allows 0.6. The planner aimed at 0.55, and misses by up to 0.06.
+Leaving the newcomer out of the mean speed changed nothing. So `MAX_UNUSED_PART` went from 0.06 to a sixteenth, which aims at 0.53: twelve histories gave 0.48 to 0.58. With 0.07 they gave 0.39 to 0.52.
+That is tuning, and the margin is still thin. The fourth cycle's share was below 0.75 in 3 of those 36 histories, so that scenario's earlier limit of 0.75 would not hold either.
