@@ -278,6 +278,9 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [10920](10920-the-simulator-damaged-every-copy-of-an-anchor.md) The simulator damaged every copy of an anchor *(replaced)*
 - [10921](10921-a-cancelled-rewrite-left-its-record.md) A cancelled rewrite left its record on the disk
 - [11008](11008-room-until-forgot-an-anchor.md) `room_until` took batches that left no room for the run
+- [11101](11101-small-blocks-were-copied-at-the-pace-of-large-ones.md) Small blocks were copied at the pace of large ones
+- [11102](11102-a-slow-log-put-off-repair.md) A slow log put off repair
+- [11103](11103-repairs-and-readers-waited-for-needless-replays.md) Repairs and readers waited for needless replays
 - [11500](11500-an-anchor-expired-before-its-successor-was-whole.md) An anchor expired before its successor was whole
 - [11516](11516-a-tag-waited-for-copies-that-nobody-made.md) A tag waited for copies that nobody was making
 
