@@ -776,6 +776,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11608](11608-a-repeated-script-read-the-present.md) A repeated script exported the forecast over its analysis
 - [11609](11609-wait-hung-past-a-rule.md) `wait` hung past a rule
 - [11610](11610-the-command-left-out-a-file-beyond-until.md) The command left out a file beyond `--until`
+- [11611](11611-tags-of-a-repeated-script.md) A repeated script was refused its tag, or got another
 
 ## Files and the filter
 

@@ -73,6 +73,28 @@ def test_a_fork_that_is_made_again_takes_no_batch_of_a_later_cycle(cluster, name
         next(script())
 
 
+def test_a_script_that_moves_a_tag_along_its_run_goes_on_after_a_kill(cluster, name):
+    def script():
+        (sim := halving(cluster, name)).run(30, wait=False)
+        for commit in 10, 20, 30:
+            sim.wait(commit)
+            yield sim.tag("published", commit, move=True)
+
+    next(script())
+    cluster.open(name).wait(30)
+    assert [*script()] == [10, 20, 30]
+
+
+def test_a_tag_that_is_offered_an_earlier_commit_stays_in_both_runs(cluster, name):
+    for _ in range(2):
+        (sim := halving(cluster, name)).run(20)
+        sim.tag("latest", 10, move=True)
+        with pytest.warns(UserWarning, match="stays at commit 10"):
+            assert sim.tag("latest", 5, move=True) == 10
+        assert sim.read("latest").stratus_iteration == 10
+        sim.tag("latest", 15, move=True)
+
+
 def test_a_wait_ends_if_a_rule_stops_the_run_first(cluster, name):
     ack = scan(sim := halving(cluster, name), 0)
     sim.run(2000, stop=stratus.Below("miss", 0.01), after=ack, wait=False)

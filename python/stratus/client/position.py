@@ -61,6 +61,10 @@ class Position:
         """The newest commit, by the handle's own calls. `None` if they leave that open."""
         return self.commit if self._waited == self.commit >= self._requested else None
 
+    def has_asked_for(self, newest: int, commit: int) -> bool:
+        """Whether the handle has reached `newest`, or has reached `commit` in a run up to it."""
+        return self.commit >= newest or (self.commit >= commit and self._requested >= newest)
+
     @property
     def lacks_input(self) -> bool:
         """Whether an earlier run may have sent batches after those that the handle has sent."""

@@ -39,6 +39,8 @@ class SimulationBase:
         self._unnamed = UnnamedInput(description, is_at_start=is_at_start)
         #: The tags that it has set, each with its commit if an earlier run had moved it further.
         self._own_tags: dict[str, int | None] = {}
+        #: The commit that each of those names last meant to it.
+        self._tagged: dict[str, int] = {}
 
     @property
     def time_axis(self) -> TimeAxis | None:

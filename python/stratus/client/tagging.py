@@ -45,9 +45,11 @@ class Tagging(SimulationBase):
                 "give its tags names that it uses again, with `move=True`."
             ) from None
         self._own_tags[name] = None
-        if (named := answer.get("iteration", commit)) > commit and is_behind:
-            named = self._own_tags[name] = commit
-        elif named > commit:
+        own = max(commit, self._tagged.get(name, commit))
+        if (named := answer.get("iteration", commit)) > own and is_behind:
+            named = self._own_tags[name] = own
+        self._tagged[name] = named
+        if named > commit:
             message = f"The tag {name!r} stays at commit {named}. To move it back, `untag` it."
             warnings.warn(message, stacklevel=2)
         return named
@@ -60,6 +62,7 @@ class Tagging(SimulationBase):
         with contextlib.suppress(errors.NotFoundError):
             self._transport.change("DELETE", self._tag_path(name))
         self._own_tags.pop(name, None)
+        self._tagged.pop(name, None)
 
     @property
     def retention(self) -> int | None:
@@ -82,7 +85,8 @@ class Tagging(SimulationBase):
         """Raises if an earlier run of the script has passed this call, and made no such move."""
         newest, tags = committed(self._description), self._description["tags"]
         has_later_tag = any(tags[it] == commit == newest for it in tags.keys() - self._own_tags)
-        if commit > tags.get(name, commit) and (self._position.commit < newest or has_later_tag):
+        is_early = has_later_tag or not self._position.has_asked_for(newest, commit)
+        if commit > tags.get(name, commit) and is_early:
             naming = "Give it a commit that the script has run to, and not one from the status. "
             edit = f"tag({name!r}, {commit}, move=True)"
             raise self._refusal(f"move {name!r} from commit {tags[name]}", edit, naming)
