@@ -10,6 +10,6 @@ Area: files and the filter
 
 **Cause.** All dimensions of a Dataset's used variables were multiplied out.
 
-**Fix.** Counts, indexes and `compress` are followed, through any number of levels, and must fit their dimensions. Otherwise a Dataset is broadcast only if one used variable has all the dimensions, or if it has only places.
+**Fix.** Counts, indexes and `compress` are followed, through any number of levels, and must fit their dimensions. Otherwise a Dataset is broadcast only if one used variable has all the dimensions, or if it has only places. A dict of such variables is refused.
 
 **Test.** The tests of ragged Datasets in `tests/client/test_table_labels.py`.

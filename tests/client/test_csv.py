@@ -211,6 +211,8 @@ def test_station_ids_stay_text(tmp_path):
 def test_rows_above_the_header_are_not_taken_for_a_title(read):
     with pytest.raises(stratus.InvalidError, match="line 1: this looks like a row of data"):
         read(FIRST + HEADER + SECOND)
+    with pytest.raises(stratus.InvalidError, match="line 1: this looks like a row of data"):
+        read("Brest,NA,44,5,NA,NA,\n" + CLEAN)
     assert read("# " + FIRST + CLEAN) == ROWS
 
 
@@ -233,6 +235,7 @@ def test_a_pressure_is_no_code(read):
     [
         ("y,x,height,t\n,,{},K\n", {"skip_after_header": 1}),
         ("y,x,height,t\nRow,Column,Height,Air\n,,({} MSL),K\n", {"skip_after_header": 2}),
+        ("y,x,height,t\n#cells,cells,{},K\n", {"notes": "skip"}),
         ("cells,cells,{},K\ny,x,height,t\n", {}),
         ("y,x,alt [{}],t\n", {"columns": {"height": "alt [{}]"}}),
         ("y,x,alt_{},t\n", {"columns": {"height": "alt_{}"}}),
@@ -250,6 +253,8 @@ def test_the_units_of_a_height_are_obeyed(content, options, units, height, tmp_p
     ("top", "complaint"),
     [
         ("y,x,height,t\n,,m,degC\n", "`t` is in degC"),
+        ("y,x,height,t\n,,FL,K\n", "`height` is in FL"),
+        ("y,x,height,t\n-,-,-,-\n# height in ft\n", "`height` is in ft"),
         ("y,x,height,t\n,,m AGL,K\n", "not above sea level"),
         ("# t in Fahrenheit\ny,x,height,t\n-,-,-,-\n", "`t` is in Fahrenheit"),
         ("# Heights are in feet\ny,x,height,t\n-,-,-,-\n", "`height` is in feet"),
@@ -283,6 +288,12 @@ def test_a_title_that_contradicts_nothing_is_skipped(read, title):
     assert read(f"{title}\n{CLEAN}") == ROWS
 
 
+def test_a_level_is_in_the_units_that_the_title_gives_it(tmp_path):
+    grid = stratus.Grid((2, 2, 2), levels=[100_000, 50_000], vertical={"units": "Pa"})
+    (path := tmp_path / "a.csv").write_text("# Levels in hPa\ny,x,level,t\n1,1,500,7\n")
+    assert placed(path, grid)["z"] == [1]
+
+
 def test_the_usual_spellings_of_degrees_are_taken(read):
-    content = HEADER + "-,UTC,deg N,(°E),Avg,count\n" + FIRST + SECOND
+    content = HEADER + "-,UTC,dd,(°E),Avg,count\n" + FIRST + SECOND
     assert read(content, skip_after_header=1) == ROWS

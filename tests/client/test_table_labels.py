@@ -72,12 +72,21 @@ def test_a_time_in_units_since_a_date_is_that_date(labelled):
     assert rows(labelled("t", 6.0, units=units))["t"] == [pd.Timestamp("2026-05-01T06:00")]
     with pytest.raises(stratus.InvalidError, match="360_day"):
         rows(labelled("t", 6.0, units=units, calendar="360_day"))
+    exact = 1.7e9 + 0.25
+    assert rows(labelled("t", exact, units="seconds since 1970-01-01"))["t"] == [exact]
+
+
+def test_a_time_in_hours_is_not_taken_for_seconds():
+    table = PLACE | {"time": xr.Variable("row", [6.0], {"units": "hours"})}
+    with pytest.raises(stratus.InvalidError, match="`time` is in hours"):
+        rows(table, fields=FIELDS | {"time": "f8"})
 
 
 def test_periods_are_not_taken_for_their_numbers(tmp_path):
     cells = {"z": [0], "y": [0], "x": [0], "t": pd.PeriodIndex(["2026-05"], freq="M")}
     pd.DataFrame(cells).to_parquet(path := tmp_path / "months.parquet")
-    for table in path, pq.read_table(path):
+    categories = pa.Table.from_pandas(pd.DataFrame(cells).astype({"t": "category"}))
+    for table in path, pq.read_table(path), categories, cells | {"t": pa.array(cells["t"])}:
         with pytest.raises(stratus.InvalidError, match=r"`t` has the type pandas\.period"):
             rows(table)
 
@@ -139,6 +148,7 @@ def test_each_reading_of_a_ragged_dataset_counts_once_at_its_own_place(dataset):
         (COUNTED.isel(station=0), "gives some values of `t` no place"),
         (INDEXED.isel(station=[0]), "goes up to 1"),
         (INDEXED.isel(station=0), "goes up to 1"),
+        (dict(INDEXED.isel(obs=[4, 0]).variables), "plain columns do not follow"),
     ],
 )
 def test_readings_that_cannot_be_told_to_their_places_are_refused(dataset, complaint):

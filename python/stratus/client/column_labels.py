@@ -17,6 +17,7 @@ from stratus.zarr_chunks import is_zarr_array
 #: The attributes of CF that are heeded. An Arrow field may have them in its metadata.
 _LABELS = ("units", "standard_name", "long_name", "positive", "calendar", "dtype")
 _EXTENSION = b"ARROW:extension:name"
+_CALENDARS = ("standard", "gregorian", "proleptic_gregorian")
 _SECONDS = "seconds since 1970-01-01"
 
 
@@ -40,11 +41,7 @@ def is_plain(field: pa.Field) -> bool:
 
 def of_arrow(field: pa.Field, column: Any) -> Any:
     """A used column of an Arrow table, as a labelled array if its field has labels."""
-    if kind := _extension(field):
-        raise InvalidError(
-            f"Column `{field.name}` has the type {kind}. Convert it to plain numbers or dates, "
-            "for example with `.dt.to_timestamp()`."
-        )
+    check_type(field)
     is_numbers = pa.types.is_integer(field.type) or pa.types.is_floating(field.type)
     if not (labels := labels_of(field)) or not (is_numbers or pa.types.is_decimal(field.type)):
         return column
@@ -54,6 +51,15 @@ def of_arrow(field: pa.Field, column: Any) -> Any:
     # Nulls become NaN, and the encoding says that those floats were integers.
     encoding = {"dtype": np.dtype("i8")} if pa.types.is_integer(field.type) else {}
     return xr.Variable("row", numbers.to_numpy(zero_copy_only=False), labels, encoding)
+
+
+def check_type(field: pa.Field) -> None:
+    """Refuses an extension type."""
+    if kind := _extension(field):
+        raise InvalidError(
+            f"Column `{field.name}` has the type {kind}. Convert it to plain numbers or dates, "
+            "for example with `.dt.to_timestamp()`."
+        )
 
 
 def _extension(field: pa.Field) -> str | None:
@@ -68,6 +74,11 @@ def with_times_decoded(name: str, column: Any) -> Any:
     """A column of numbers as the dates or durations that xarray would make of it, if any."""
     labels = labels_of(column)
     if not _is_date(labels) and not ("units" in labels and "timedelta" in labels.get("dtype", "")):
+        return column
+    if (
+        labels.get("calendar", "standard") in _CALENDARS
+        and conversion(labels["units"], _SECONDS) == 1
+    ):
         return column
     if (
         values := decoded(name, without_stale_range(name, column), exact=True)
@@ -99,7 +110,15 @@ def check_like_fields(table: Any, fields: Mapping[str, Mapping[str, Any]]) -> No
         table = {field.name: field for field in schema}
     elif is_labelled(table) and getattr(table, "name", None):
         table = table.to_dataset()
-    for name in fields.keys() & {*table.keys()} if hasattr(table, "keys") else ():
+    names = {*table.keys()} if hasattr(table, "keys") else set()
+    if "time" in names and not fields.get("time", {}).get("units"):
+        labels = labels_of(table["time"])
+        if "dtype" not in labels and conversion(labels.get("units", "s"), "s") not in (None, 1):
+            raise InvalidError(
+                f"Column `time` is in {labels['units']}, but times count in seconds. Convert it. "
+                "If the model expects those units, drop the column's `units`."
+            )
+    for name in fields.keys() & names:
         labels, wanted = labels_of(table[name]), fields[name].get("units")
         own = _SECONDS if _is_date(labels) else labels.get("units", "").strip()
         if own and wanted and conversion(own, str(wanted)) != 1:

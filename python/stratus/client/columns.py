@@ -12,6 +12,7 @@ import pyarrow as pa
 from stratus.client import coordinates, members, ragged
 from stratus.client.column_labels import (
     check_height,
+    check_type,
     check_units,
     of_arrow,
     with_times_decoded,
@@ -218,6 +219,7 @@ def named_columns(observations: Any, fields: Collection[str], grid: Grid) -> dic
         if count > 1 and name in used:
             raise InvalidError(f"The batch has two columns named `{name}`.")
     if isinstance(observations, Mapping):
+        ragged.check_paired(dict(pairs), used)
         columns = paired_by_label(dict(pairs), fields)
     else:
         index: Any = getattr(observations, "index", None)
@@ -424,6 +426,8 @@ def _plain_numbers(name: str, column: Any, is_integer: bool) -> Any:
     """An Arrow column, with the values of its categories, and its decimals as plain numbers."""
     if pa.types.is_dictionary(column.type):
         column = without_dictionary(column)
+    if isinstance(column.type, pa.BaseExtensionType):
+        check_type(pa.field(name, column.type))
     if pa.types.is_null(column.type):
         return column.cast(pa.int64())
     if not pa.types.is_decimal(column.type):

@@ -89,10 +89,11 @@ class _Reader:
         if "units" not in labels and (
             units := csv_labels.in_title(header, name, self._layout.title)
         ):
-            if name in ("height", "level") and conversion(units, "m") != 1:
+            if name == "height" and conversion(units, "m") != 1:
                 raise InvalidError(
-                    f"A line above the header of {self._source.path} says that `{name}` is in "
-                    f"{units}. State its units in the header, as in `{header} ({units})`."
+                    f"A title or comment in {self._source.path} says that `{name}` is in "
+                    f"{units}. Put a row of units below the header, and give "
+                    f"{advice('skip_after_header', 1)}."
                 )
             labels["units"] = units
         return labels or None

@@ -12,7 +12,10 @@ _WORDS = re.compile(
     r"(?![\w/])"
 )
 _BRACKETED = re.compile(r"[(\[]([^()\[\]]+)[)\]]")
-_USUAL_DEGREES = re.compile(r"(?i)(°|deg(rees?)?)?[ _]?(N|E|north|east)?")
+#: A whole cell may also have these, which UDUNITS does not know.
+_OTHER_UNITS = re.compile(r"FL|[hk]ft|100 ?f(ee)?t|Cel|[oº] ?[CF]|[℃℉]")
+#: UDUNITS takes `deg N` for newtons, so degrees count only if they convert or run the other way.
+_REVERSED = re.compile(r"(?i)(°|deg(rees?)?)?[ _]?(S|W|south|west)")
 _ABOVE_GROUND = re.compile(r"(?i)\bagl\b|above (the )?(ground|surface)|\bdepth\b")
 #: These name a zone wherever they stand.
 _ZONE = re.compile(
@@ -39,7 +42,7 @@ def in_cells(name: str, header: str, others: Sequence[str]) -> dict[str, str]:
     words += [it[0] for it in _WORDS.finditer(header, 1) if it.end() == len(header)]
     found = [*filter(_is_units, [*whole, *bracketed]), *words]
     if name in ("latitude", "longitude"):
-        found = [it for it in found if not _USUAL_DEGREES.fullmatch(it)]
+        found = [it for it in found if conversion(it, "degrees") or _REVERSED.fullmatch(it)]
     labels = {"units": found[0]} if found else {}
     if datum := _ABOVE_GROUND.search(" ".join([header, *others])):
         labels["long_name"] = datum[0]
@@ -47,6 +50,8 @@ def in_cells(name: str, header: str, others: Sequence[str]) -> dict[str, str]:
 
 
 def _is_units(text: str) -> bool:
+    if _OTHER_UNITS.fullmatch(text):
+        return True
     # `2 m` is a sensor's height.
     return not re.match(r"[-+.\d]|$", text) and (is_units(text) or bool(_WORDS.fullmatch(text)))
 

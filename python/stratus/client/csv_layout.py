@@ -53,14 +53,19 @@ class Layout:
             head = list(itertools.islice(text, HEADER_LINES))
         header = self._find_header(head)
         _, self._above, self._separator, cells, skipped, doubtful = header
-        #: The lines above the header.
-        self.title = head[: header.above]
+        comments = [*itertools.takewhile(lambda it: it.startswith("#"), head[self._above :])]
+        comments = [] if source.notes == "keep" else comments
+        #: The lines above the header, and the comments just below it.
+        self.title = head[: header.above] + comments
         for theirs in source.columns.values():
             if spelt_like(theirs.strip(), cells) is None:
                 raise InvalidError(f"{source.path} has no column {theirs!r}. It has {cells}.")
         #: The name of each column, in the simulation's spelling if it uses that column.
         self.names = self._named(cells)
-        self._label_rows = [cells, *skipped, *self._rows_of_title()]
+        self._check_title(head[: header.above])
+        near = map(self._cells, head[: header.above][-1:] + comments)
+        wide = [it for it in near if len(it) == len(cells) and all(map(str.strip, it[1:]))]
+        self._label_rows = [cells, *skipped, *wide]
         if self._has_numbers(doubtful):
             raise InvalidError(
                 f"{source.path}, line {self._above}: this row has numbers, but would be skipped, "
@@ -99,23 +104,27 @@ class Layout:
     def _has_numbers(self, cells: list[str]) -> bool:
         """Whether a row has numbers or dates in most of the used columns that it fills."""
         pairs = zip(self.names, cells, strict=False)
-        used = [it for name, it in pairs if name in self._usable and name != "kind" and it.strip()]
+        missing = {*pyarrow.csv.ConvertOptions().null_values, *(self._source.missing or ())}
+        used = [it.strip() for name, it in pairs if name in self._usable and name != "kind"]
+        used = [it for it in used if it not in missing]
         return 2 * sum(bool(_NUMBER.match(it)) for it in used) > len(used)
 
-    def _rows_of_title(self) -> list[list[str]]:
-        """The line just above the header, if it is as wide. Raises at a line that may be data."""
-        cells: list[str] = []
-        for number, line in enumerate(self.title, 1):
-            with contextlib.suppress(csv.Error):
-                cells = next(_records([line.lstrip("\ufeff")], self._separator, True), [])
-            is_wide = len(cells) == len(self.names)
+    def _cells(self, line: str) -> list[str]:
+        with contextlib.suppress(csv.Error):
+            return next(_records([line.lstrip("\ufeff")], self._separator, True), [])
+        return []
+
+    def _check_title(self, lines: list[str]) -> None:
+        """Raises at a line that reaches all used columns, and has numbers in them."""
+        last = max(at for at, name in enumerate(self.names) if name in self._usable)
+        for number, cells in enumerate(map(self._cells, lines), 1):
+            is_wide = len(cells) > last and not any(cells[len(self.names) :])
             if is_wide and not cells[0].lstrip().startswith("#") and self._has_numbers(cells):
                 raise InvalidError(
                     f"{self._source.path}, line {number}: this looks like a row of data, but the "
-                    f"header is below it, at line {len(self.title) + 1}. Move the header to the "
-                    "top, or begin each line that is no data with `#`."
+                    f"header is below it, at line {len(lines) + 1}. Move the header to the top, "
+                    "or begin each line that is no data with `#`."
                 )
-        return [cells] if len(cells) == len(self.names) and all(map(str.strip, cells[1:])) else []
 
     def _stream(self) -> Any:
         with pa.input_stream(path := os.fspath(self._source), compression=None) as file:

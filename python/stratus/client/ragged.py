@@ -4,12 +4,12 @@ In a *ragged* array, a count or an index says to which station or profile each r
 With *gathering*, an index says in which cell of a grid it lies.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import numpy as np
 
-from stratus.decoding import decoded
+from stratus.decoding import decoded, is_labelled
 from stratus.errors import InvalidError
 from stratus.zarr_chunks import require_chunks
 
@@ -38,6 +38,18 @@ def expanded(dataset: Any, used: Collection[str]) -> Any:
     return dataset
 
 
+def check_paired(columns: Mapping[str, Any], used: Collection[str]) -> None:
+    """Refuses a ragged file's variables as plain columns, which would be paired by position."""
+    dims = {_dims(it)[:1] for k, it in columns.items() if k in used}
+    for name, column in columns.items() if len(dims - {()}) > 1 else ():
+        labels = column.ncattrs() if hasattr(column, "ncattrs") else getattr(column, "attrs", ())
+        if {_COUNT, _INDEX, _GATHERED}.intersection(labels):
+            raise InvalidError(
+                f"`{name}` says where the batch's readings are, which plain columns do not follow. "
+                "Give the whole Dataset, as `xarray.open_dataset` opens it."
+            )
+
+
 def _next_link(dataset: Any, used: Collection[str]) -> str | None:
     """A variable that says to what the readings along one of the used dimensions belong."""
     dims = {dim for name in used for dim in dataset[name].dims}
@@ -45,6 +57,10 @@ def _next_link(dataset: Any, used: Collection[str]) -> str | None:
         if variable.attrs.keys() & {_COUNT, _INDEX, _GATHERED} and _readings(variable) in dims:
             return name
     return None
+
+
+def _dims(column: Any) -> tuple[Any, ...]:
+    return column.dims if is_labelled(column) else getattr(column, "dimensions", ())
 
 
 def _readings(link: Any) -> Any:
