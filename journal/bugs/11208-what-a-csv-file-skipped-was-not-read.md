@@ -10,6 +10,6 @@ Area: files and the filter
 
 **Cause.** Titles and rows of units were skipped unread. Only negative codes were known, and stating any code ended the search.
 
-**Fix.** A line of numbers as wide as the header has the file refused. Units in the header or in a skipped row become the column's labels. A title that names other units or a zone has it refused, and `timezone=` answers the second. The search for codes includes nines, and ends only for an empty list or `NA`, which the old message advised for that.
+**Fix.** A line of numbers as wide as the header has the file refused. Units in the header or in a skipped row become the column's labels. A title that names other units or a zone has it refused, and `timezone=` answers the second. The search for codes includes nines, and ends only for an empty list or `NA`, which the old message advised for that. The service reads a file that has counted without these doubts about codes and zones.
 
 **Test.** `test_rows_above_the_header_are_not_taken_for_a_title`, and those after it in `tests/client/test_csv.py`.

@@ -75,6 +75,15 @@ def test_a_csv_file_of_the_first_journal_is_read_again_as_it_was(office):
     assert_repeats_alike(office, 1)
 
 
+def test_a_csv_file_that_counted_is_read_again_although_it_would_now_be_refused(office):
+    (office.inbox / "a.csv").write_text("x,v\n0,1\n5,9999\n")
+    office.run(1, csv={"missing": []})
+    with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
+        database.execute("update files set csv = ?", ['{"missing": null}'])
+    assert_repeats_alike(office, 1)
+    assert office.totals() == [10_000]
+
+
 def test_a_csv_file_that_counted_under_the_first_journal_moves_to_taken(office):
     (office.inbox / "a.csv").write_text("x,v\n0,1\n5,-999\n")
     office.run(1, csv={"missing": []})

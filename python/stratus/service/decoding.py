@@ -45,7 +45,10 @@ class Decoder:
         csv = sent.csv if sent else _CSV_OF_FIRST_JOURNALS | stated
         radar = sent.radar if sent else None
         radar = radar or self._settings.radar | _RADAR_OF_EARLIER_JOURNALS
-        return Options(csv, radar | {"whole": True})
+        # The file has counted, so no doubt that a later release has may refuse it.
+        missing, zone = [*(csv.get("missing") or ()), "NA"], csv.get("timezone") or "UTC"
+        trusted = {"whole": True, "partial": True, "ambiguous": "drop"}
+        return Options(csv | {"missing": missing, "timezone": zone}, radar | trusted)
 
     def read(self, copy: Path, options: Options) -> Any:
         """Reads a copy as if it lay in the watched folder, whose name may be a partition."""
