@@ -257,7 +257,7 @@ def test_an_old_client_adds_no_batch_whatever_a_proxy_makes_of_it(cluster, simul
         path = f"{simulation._path}/batches/{segment(id)}"
         attempt = Attempt(cluster._transport.pool, cluster.nodes[-1].url)
         answer = attempt.send("POST", path, headers, body, reuse=False)
-        assert (answer.status, "upgrade" in answer.complaint["message"].lower()) == (409, True)
+        assert (answer.status, "upgrade" in answer.complaint["message"].lower()) == (426, True)
     assert counted(simulation) == 0
 
 
