@@ -29,8 +29,8 @@ We chose the last, since it alone keeps the promise that a batch is in the first
 - Sealed tables and the archive never change, so a batch or a probe enters them only once it can move no further. That delays it by the iterations that had started.
   While a run is stalled with iterations started, at most 65,536 batches can wait behind them, and the archive is not current.
 - A cancel discards what had been computed of up to six iterations of a large state.
-- Batches that were admitted for several iterations can end up in one, which then needs the memory of all.
-- Input that 0.3.0 acknowledged may be sealed, so it stays where it is, and `started` is not lowered past it.
+- Batches that were admitted for several iterations may not fit in one. They then move only as far as they fit, and the iterations before that stay started.
+- Input that 0.3.0 acknowledged may be sealed, so it stays where it is, and `started` is not lowered past it, unless the simulation had failed.
 
 **Wrong guesses.** We first meant to move input only at `set_aside`. But a failed simulation can stay so for weeks, and its waiting batches would have been missing from the archive all that time.
 So the failure itself takes the iterations back. We also meant to make a step ignore an abandoned record. That would not have been enough, because the record also blocks the write of its successor.

@@ -278,16 +278,16 @@ def test_a_booking_from_before_a_rule_is_no_new_input(cluster, name):
     assert sim.run(30, stop=SETTLED).iteration == 10
 
 
-@pytest.mark.parametrize("names_the_batch", [False, True])
+@pytest.mark.parametrize(("names_the_batch", "is_own"), [(0, 1), (1, 1), (0, 0)])
 def test_a_rule_after_a_cancel_begins_with_the_batch_that_has_moved_up(
-    cluster, name, names_the_batch
+    cluster, name, names_the_batch, is_own
 ):
     def batch_that_moves_up():
         sim.run(10**6, wait=False)
         sim.wait(sim.committed + 20)
         sim.assign({"t": 0})
         ack = sim.observe({"x": [0]}, id=f"scan-{next(numbers)}")
-        sim.cancel()
+        (sim if is_own else cluster.open(name)).cancel()
         return sim.batch(ack.id) != ack and ack
 
     sim, numbers = halving(cluster, name), itertools.count()

@@ -31,6 +31,10 @@ class Position:
         self._rule_start: int | None = None
         #: The latest iteration that the acknowledgments of its unbooked input have named.
         self._last_input = 0
+        #: The one of those that was taken last.
+        self.last_ack: Ack | None = None
+        #: The latest commit that it has run to, and the latest since `last_ack`, reached or not.
+        self._ran_to, self._asked_since = self.commit, 0
         #: The last rule that was met since the last input, and its commit.
         self._met: dict[Below, int] = {}
         #: The last commit that it has waited for, and the furthest that it has not waited for.
@@ -88,16 +92,27 @@ class Position:
                 self._rule_start, self._is_sending = max(ack.first_iteration, others or 0), True
                 self.commit = max(self.commit, ack.first_iteration - 1)
                 self._last_input = max(self._last_input, ack.first_iteration)
+                if not (others and self.last_ack and self.last_ack.sequence > ack.sequence):
+                    self.last_ack, self._asked_since = ack, 0
+
+    def note_move(self, first: int) -> None:
+        """`last_ack` now begins in this iteration. Anybody's cancel may have moved it up."""
+        with _NOTING:
+            if self.last_ack and first < self.last_ack.first_iteration:
+                self._rule_start, self._last_input = max(first, self._asked_since), first
+                self.commit = max(first - 1, self._ran_to)
 
     def note_run(self, until: int) -> None:
         """The handle has asked for the iterations up to `until`, with no rule."""
         with _NOTING:
             self._rule_start, self._is_sending = max(until, self._rule_start or 0), False
+            self._asked_since = max(self._asked_since, until)
 
     def note_cancel(self, newest: int) -> None:
         """The handle has stopped the simulation at this commit, and its input has moved up."""
         with _NOTING:
             self.commit = min(self.commit, newest)
+            self._asked_since = min(self._asked_since, newest)
             self._last_input = min(self._last_input, newest + 1)
             if self._rule_start is not None:
                 self._rule_start = min(self._rule_start, max(newest, self._last_input))
@@ -106,6 +121,8 @@ class Position:
         """The handle has waited for this commit, at which the rule `met` may have ended a run."""
         with _NOTING:
             self.commit, self._is_sending = max(self.commit, commit), False
+            self._ran_to = max(self._ran_to, commit)
+            self._asked_since = max(self._asked_since, commit)
             self._may_repeat &= commit <= committed(self._found)
             if commit > self._found["first"]:
                 self._has_repeated, self._waited = True, self.commit

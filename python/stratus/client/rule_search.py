@@ -67,6 +67,8 @@ class RuleSearch:
         return last
 
     def _default_start(self, status: Json) -> int | None:
+        if ack := self._position.last_ack:
+            self._position.note_move(self._last_to_begin([ack]))
         start = self._position.rule_start(self._rule, has_input=status["batch_count"] > 0)
         if start is None and self._position.is_behind:
             unclear = "this handle's calls do not say where the rule begins"

@@ -41,11 +41,17 @@ impl Ledger {
         self.restart_runs(vec![run]);
     }
 
-    /// Sets each simulation up for the input that moves.
+    /// Sets each simulation up for input that moves, and takes back what stopped runs had started.
     pub(super) fn keep_older_inputs_first(&mut self) {
         let ahead = self.simulations.values().filter(|sim| sim.committed < Some(sim.started));
         for id in Vec::from_iter(ahead.map(|sim| sim.id)) {
             self.simulations.get_mut(&id).into_iter().for_each(|it| it.keep_older_input_first());
+            if self.simulations[&id].has_stopped() {
+                // This is a part of the next entry, since nodes may have stored blocks at the last.
+                self.index.0 += 1;
+                self.take_back(id);
+                self.index.0 -= 1;
+            }
         }
     }
 }

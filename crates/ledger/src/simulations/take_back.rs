@@ -4,7 +4,8 @@
 //! for a new run or serve it, and the leader keeps receipts by run, so nothing of them counts.
 //!
 //! If the run goes on, as after a verdict, the iterations are computed again from the same input. If it
-//! has stopped, they have not started any more. What waited for them to end then moves to the first.
+//! has stopped, they have not started any more. What waited for them to end then moves to the first,
+//! or as far as the memory allows: batches that were admitted for different iterations may not fit in one.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +21,7 @@ pub(crate) struct Movable {
     inputs: BTreeSet<(Iteration, u64)>,
     /// How many of the newest probes are movable.
     probes: usize,
-    /// Iterations up to this one stay started, since input of an earlier format waits for them.
+    /// Iterations up to this one stay started, since input that cannot move waits for them.
     floor: Iteration,
 }
 
@@ -43,16 +44,21 @@ impl Simulation {
         self.committed.is_some_and(|newest| newest < self.started)
     }
 
+    /// Whether what is given the next iteration to start may yet move.
+    fn may_start_anew(&self) -> bool {
+        self.has_started_ahead() && self.movable.floor < self.started
+    }
+
     /// Notes that the batches from the sequence `from` on have just been added with no booking.
     pub(crate) fn note_unbooked(&mut self, from: u64) {
-        if self.has_started_ahead() {
+        if self.may_start_anew() {
             self.movable.inputs.extend((from..self.next_sequence).map(|it| (self.started + 1, it)));
         }
     }
 
     /// Notes that a probe has just been added.
     pub(crate) fn note_probe(&mut self) {
-        self.movable.probes += usize::from(self.has_started_ahead());
+        self.movable.probes += usize::from(self.may_start_anew());
     }
 
     /// Fixes what begins in the iteration after the commit `newest`, since it can move no further.
@@ -62,20 +68,27 @@ impl Simulation {
         self.movable.probes = probes.iter().filter(|it| it.first > newest + 1).count();
     }
 
-    /// Keeps new input behind that of an earlier format, which may be sealed and so cannot move.
+    /// Keeps new input behind that of an earlier format, which may be sealed and so cannot move. A
+    /// failed iteration stays free for a corrected batch, as it was in that format.
     pub(crate) fn keep_older_input_first(&mut self) {
         let ahead = self.committed.unwrap_or(self.started) + 1..=self.started;
-        self.movable.floor = ahead.rev().find(|&k| self.has_input(k + 1)).unwrap_or(0);
+        self.movable.floor =
+            ahead.rev().find(|&k| self.failure.is_none() && self.has_input(k + 1)).unwrap_or(0);
     }
 
-    /// Lets the iterations after the commit `newest` start anew, with all that waited for them.
-    fn start_anew(&mut self, newest: Iteration) {
+    /// Whether the run has been cancelled, has failed or has reached its end.
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.committed >= Some(self.last_computable(self.until))
+    }
+
+    /// Lets the iterations from `first` on start anew, with all that waited for them.
+    fn start_anew(&mut self, first: Iteration) {
         let moved_probes = self.fixed_probes();
-        let inputs = std::mem::take(&mut self.movable.inputs);
-        (self.started, self.movable.probes) = (newest.max(self.movable.floor), 0);
-        let first = self.started + 1;
-        self.recorders[moved_probes..].iter_mut().for_each(|it| it.first = first);
-        self.move_inputs(&inputs, first);
+        let later = self.movable.inputs.split_off(&(first + 1, 0));
+        self.started = first - 1;
+        self.movable = Movable { floor: self.started, ..Movable::default() };
+        self.recorders[moved_probes..].iter_mut().for_each(|it| it.first = it.first.min(first));
+        self.move_inputs(&later, first);
         // A booking for the iteration that was next is now ahead of later batches.
         self.has_bookings = true;
         self.note_change();
@@ -109,16 +122,29 @@ impl Simulation {
 }
 
 impl Ledger {
+    /// The earliest iteration to which a simulation's waiting input can move. Every run would be
+    /// refused if that left an iteration with more live observations than the memory holds.
+    fn first_to_start_anew(&self, sim: &Simulation) -> Iteration {
+        let earliest = sim.newest().max(sim.movable.floor) + 1;
+        let unmoved = sim.movable.inputs.last().map_or(earliest, |&(first, _)| first.max(earliest));
+        let fits = |&first: &Iteration| {
+            let mut moved = sim.clone();
+            moved.start_anew(first);
+            self.check_memory_within(&moved, first..=Iteration::MAX, 0).is_ok()
+        };
+        (earliest..unmoved).find(fits).unwrap_or(unmoved)
+    }
+
     /// Gives up whatever has been opened or computed after a simulation's newest commit.
     pub(crate) fn take_back(&mut self, id: SimId) {
-        let Some(sim) = self.simulations.get_mut(&id) else { return };
+        let Some(sim) = self.simulations.get(&id) else { return };
         let Some(newest) = sim.committed else { return };
-        sim.dispute = None;
         let has_started = sim.has_started_ahead();
+        let anew = (has_started && sim.has_stopped()).then(|| self.first_to_start_anew(sim));
+        let sim = self.simulations.get_mut(&id).expect("it was just found");
+        sim.dispute = None;
+        anew.into_iter().for_each(|first| sim.start_anew(first));
         if has_started {
-            if sim.last_computable(sim.until) <= newest {
-                sim.start_anew(newest);
-            }
             self.abandon_blocks(id, newest + 1);
         }
         let head = self.head(id).filter(|(_, head)| has_started || head.opened() > newest);

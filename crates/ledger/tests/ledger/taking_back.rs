@@ -178,9 +178,48 @@ fn new_input_follows_that_of_format_11_which_cannot_move() {
     it.ask(Command::Cancel(it.sim));
     assert_eq!(it.simulation().started, 40);
     it.cluster.format = None;
-    it.ask(Command::Cancel(it.sim));
     it.assign("newer");
     assert_eq!(["older", "newer"].map(|id| it.first_of(id)), [21, 21]);
+    assert_eq!(it.simulation().fixed_sequences_end(), 2);
+}
+
+#[test]
+fn an_iteration_that_failed_in_format_11_takes_a_corrected_batch() {
+    let old = Cluster { format: Some(Format::V11), ..Cluster::default() };
+    let mut it = Forecast::in_cluster(old.with_nodes(3), 1);
+    it.send("bad", None);
+    it.send("booked", Some(3));
+    it.start_through(6);
+    it.cluster.apply_decision(Decision::Fail(it.head(), "a bad batch".into()));
+    let stored_at = it.cluster.ledger().index;
+    it.cluster.format = None;
+    it.ask(Command::SetAside(it.sim, vec![it.simulation().recent_batches["bad"]]));
+    it.send("corrected", Some(1));
+    assert!(it.cluster.ledger().is_abandoned(it.block(1), stored_at));
+}
+
+#[test]
+fn batches_move_up_only_as_far_as_they_fit_in_memory() {
+    let mut cluster = Cluster::of(3);
+    for node in 0..3 {
+        let Command::Join(mut join) = cluster.join_command(node.into(), node, node) else {
+            panic!()
+        };
+        join.memory_bytes = 256 << 20;
+        cluster.command(Command::Join(join)).unwrap();
+    }
+    let mut it = Forecast::in_cluster(cluster, 1);
+    it.sim = it.create("short", |it| it.model.lifetime = Some(3));
+    let is_taken = |number: &u64| {
+        let batch = it.record(number.to_string(), *number);
+        it.cluster.command(batch).is_ok()
+    };
+    assert!((1..1000).contains(&(0..1000).take_while(is_taken).count()));
+    it.start_through(6);
+    it.send("later", None);
+    it.ask(Command::Cancel(it.sim));
+    assert_eq!((it.first_of("later"), it.simulation().started), (4, 3));
+    it.ask(Command::Run { sim: it.sim, until: 9 });
 }
 
 #[test]
