@@ -463,6 +463,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11005](11005-a-fork-took-the-commit-of-a-call-that-was-given-up.md) A fork took the commit of a call that was given up
 - [11006](11006-a-second-callers-rule-ended-a-run-early.md) A second caller's rule ended a run before the first caller's batch
 - [11009](11009-go-on-forgot-the-stop-rule.md) `go-on` forgot the stop rule
+- [11010](11010-four-faults-of-moving-input-up.md) Four faults of moving input up
 - [11302](11302-a-forks-new-fields-were-not-placed-checked-or-hashed.md) A fork's new fields were not placed, checked or hashed
 - [11513](11513-a-forks-probe-gave-other-fields-readings.md) A fork's probe gave other fields' readings
 - [11514](11514-a-fork-mistook-a-repeated-assignment.md) A fork that moved fields mistook a repeated assignment
