@@ -87,6 +87,8 @@ def test_labels_count_once_every_machine_has_one_and_then_no_node_joins_without(
         await_safety(cluster)
         with pytest.raises(stratus.LaunchError, match=r"no rack label.*--rack NAME"):
             cluster.add_node()
+        with pytest.raises(stratus.LaunchError, match=r"another rack.*--machine NAME"):
+            cluster.add_node(bare.machine, rack="a")
         assert sorted(node["rack"] for node in cluster.status()["nodes"]) == list("abcd")
 
 

@@ -219,6 +219,9 @@ impl World {
         if result.as_ref().is_err_and(is_for_lack_of_space) {
             self.lacks_space();
         }
+        if matches!(&result, Err(Error::Unavailable(why)) if why.contains("have rack labels")) {
+            self.give_all_labels();
+        }
         let is_lost = self.clients.active && self.one_in(15);
         let delay = self.about(self.pace.message);
         self.after(delay, move |world| (waiting.then)(world, (!is_lost).then_some(result)));

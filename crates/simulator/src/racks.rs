@@ -83,6 +83,17 @@ impl World {
                 Promise::Progress.broken(format_args!("{refused} was refused, and lacks no label"))
             });
         self.marks.insert("a node with no label was refused");
+        self.restart_position(position);
+    }
+
+    /// Does what an operator does when a simulation is refused because some machines have no label.
+    pub(crate) fn give_all_labels(&mut self) {
+        for position in std::mem::take(&mut self.racks.unlabelled) {
+            self.restart_position(position);
+        }
+    }
+
+    fn restart_position(&mut self, position: usize) {
         for host in self.at_position(position) {
             if self[host].process.is_some() {
                 self.kill(host);

@@ -47,6 +47,7 @@ impl Ledger {
             ));
         }
         self.check_creation(&definition.owner, restore.as_ref()).and(self.check_durability())?;
+        self.check_labels_to_create()?;
         let needs_quota = restore.as_ref().is_none_or(Restore::needs_quota);
         if needs_quota {
             self.check_quota_to_create(&name, &definition)?;

@@ -180,6 +180,64 @@ fn once_labels_count_a_node_with_none_is_refused_and_changes_nothing() {
 }
 
 #[test]
+fn a_second_host_of_one_name_is_refused_in_another_rack_and_changes_nothing() {
+    let mut cluster = partly_labelled(None, "aaabbb");
+    let members = |cluster: &Cluster| format!("{:?}", cluster.ledger().members);
+    for health in [NodeHealth::Up, NodeHealth::Degraded(Cause::Silent)] {
+        cluster.apply_decision(Decision::Health(NodeId(0), health));
+        let before = members(&cluster);
+        // A new node, and one that is renamed.
+        for node in [6, 5] {
+            assert!(matches!(join(&mut cluster, node, 0, 'b'), Err(Error::Invalid(_))));
+            assert_eq!(members(&cluster), before);
+        }
+    }
+    join(&mut cluster, 6, 0, 'a').unwrap();
+    join(&mut partly_labelled(Some(Format::V11), "aaabbb"), 6, 0, 'b').unwrap();
+}
+
+#[test]
+fn two_hosts_of_one_name_get_no_second_rack_by_a_restart() {
+    for first_labels in ["......", "aaaaaa"] {
+        let mut cluster = partly_labelled(None, first_labels);
+        join(&mut cluster, 6, 0, first_labels.chars().next().unwrap()).unwrap();
+        join(&mut cluster, 0, 0, 'a').unwrap();
+        // Either the newcomer to rack b is refused, or the machine has moved there.
+        let stranger = if join(&mut cluster, 6, 0, 'b').is_ok() { (0, 'a') } else { (6, 'b') };
+        assert!(matches!(join(&mut cluster, stranger.0, 0, stranger.1), Err(Error::Invalid(_))));
+        let live = cluster.ledger().members.iter().filter(|it| it.is_alive());
+        let racks = live.filter(|it| it.machine == "machine-0").flat_map(|it| &it.rack);
+        assert_eq!(racks.count(), 1);
+    }
+}
+
+#[test]
+fn the_nodes_of_a_machine_change_their_label_one_at_a_time() {
+    let mut cluster = partly_labelled(None, "aaabbb");
+    for (node, label) in [(6, 'a'), (0, 'b'), (6, 'b')] {
+        join(&mut cluster, node, 0, label).unwrap();
+    }
+    assert!(cluster.ledger().members.iter().all(|it| it.health == NodeHealth::Up));
+}
+
+#[test]
+fn no_simulation_is_created_while_only_some_machines_have_labels() {
+    let mut cluster = partly_labelled(None, "......");
+    let voters = cluster.ledger().members.iter().map(|it| it.address).collect();
+    cluster.apply_decision(Decision::Voters(voters));
+    let mut forecast = Forecast::in_cluster(cluster, 1);
+    for (n, label) in (0..).zip("ababa".chars()) {
+        join(&mut forecast.cluster, n, n, label).unwrap();
+    }
+    let refusal = forecast.define("new", |_| {}).unwrap_err();
+    assert!(matches!(refusal, Error::Unavailable(why) if why.contains("machine-5 with `--rack")));
+    let batch = forecast.record("while labels are given".into(), 0);
+    forecast.cluster.command(batch).unwrap();
+    join(&mut forecast.cluster, 5, 5, 'b').unwrap();
+    forecast.define("new", |_| {}).unwrap();
+}
+
+#[test]
 fn a_node_that_has_the_label_of_its_machines_other_node_comes_back_as_it_was() {
     let mut cluster = partly_labelled(Some(Format::V10), "abc");
     join(&mut cluster, 3, 0, '.').unwrap();

@@ -157,8 +157,13 @@ fn labels_protect_only_once_the_last_machine_has_its_own() {
     each_seed(|seed| {
         let (mut racks, bare) =
             (Racks::by_machine(vec![0, 0, 1, 0, 1, 1, 1, 2, 2, 2]), seed as usize % 2);
-        racks.unlabelled.insert([0, 3][bare]);
+        // The simulation is created on the first two, which must both have labels or both lack them.
+        racks.unlabelled.extend([&[0, 1][..], &[3]][bare]);
         let mut scene = grown_from_three(seed, racks);
+        if scene.world.racks.unlabelled.remove(&1) {
+            scene.world.kill(HostId(1));
+            scene.world.start(HostId(1));
+        }
         scene.world.pass(30 * SECOND);
         assert!(scene.world.rack_risk().unwrap().ends_with(["m0 has none", "m3 has none"][bare]));
         scene.world.racks.unlabelled.clear();

@@ -144,8 +144,15 @@ fn without_labels_work_goes_on_without_any_third_of_the_names() {
 fn a_partly_labelled_cluster_goes_by_names_and_says_so() {
     each_seed(|seed| {
         let mut racks = Racks::by_machine(vec![0, 1, 2, 0, 1, 2, 0, 1, 2, 0, 1, 2]);
+        let mut scene = scene_on(seed, 12, racks.clone().without_labels());
         racks.unlabelled = BTreeSet::from([0, 1, 7]);
-        let mut scene = scene_on(seed, 12, racks);
+        scene.world.racks = racks;
+        for host in (2..12).filter(|&it| it != 7).map(HostId) {
+            scene.world.kill(host);
+            scene.world.start(host);
+            scene.world.until("it is back", |it| it.is_ready(host));
+        }
+        scene.world.await_repair();
         scene.world.until("the votes are spread", |it| {
             it.has_all_its_voters() && it.ledger().are_votes_spread(None)
         });
@@ -155,6 +162,41 @@ fn a_partly_labelled_cluster_goes_by_names_and_says_so() {
         let hosts = scene.world.hosts();
         work_without(&mut scene, hosts.chunks(4).nth(seed as usize % 3).unwrap());
     });
+}
+
+#[test]
+fn a_new_cluster_takes_no_simulation_until_its_last_machine_has_a_label() {
+    each_seed(|seed| {
+        // By name, the machines of each rack are in different thirds.
+        let mut racks = Racks::by_machine(vec![0, 1, 2, 0, 1, 2, 0, 1, 2]);
+        racks.unlabelled.insert(0);
+        // The simulated operator gives the label when the simulation is refused.
+        let mut scene = scene_on(seed, 9, racks);
+        assert!(scene.world.ledger().do_labels_count());
+        await_safety(&mut scene);
+        let lost = scene.world.in_rack(seed as usize % 3);
+        work_without(&mut scene, &lost);
+    });
+}
+
+#[test]
+#[should_panic(expected = "one rack has every copy")]
+fn batches_span_racks_although_a_running_cluster_was_labelled_only_in_part() {
+    let mut racks = Racks::by_machine(vec![0, 1, 2, 3]);
+    let mut scene = scene_on(0, 12, racks.clone().without_labels());
+    racks.unlabelled.insert(0);
+    scene.world.racks = racks;
+    for host in (0..12).filter(|it| it % 4 > 0).map(HostId) {
+        scene.world.kill(host);
+        scene.world.start(host);
+        scene.world.until("it is back", |it| it.is_ready(host));
+    }
+    scene.world.await_repair();
+    (0..20).for_each(|number| _ = scene.observe(&number.to_string()));
+    for parcel in scene.world.ledger().parcels.values() {
+        let racks = BTreeSet::from_iter(parcel.holders.iter().map(|&it| scene.host_of(it).0 % 4));
+        assert!(racks.len() > 1, "one rack has every copy");
+    }
 }
 
 #[test]
