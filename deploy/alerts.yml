@@ -103,7 +103,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the disk space is reserved."
-          action: "Shorten a retention, delete a tag or a simulation, or add a machine."
+          action: "Shorten a retention, delete a tag or a simulation, or add a machine. If a room is out, bring it back or `stratus remove` its machines."
 
       - alert: StratusCertificateExpiring
         expr: stratus_certificate_expiry_seconds - time() < 14 * 86400

@@ -1,6 +1,6 @@
 # 9700. Two rooms and a witness
 
-Status: current
+Status: current, except that a room that is out no longer excuses expiry or seals ([11700](11700-what-waits-for-a-room.md))
 
 **Problem.** Labels counted only from three racks on. With two rooms, about 30% of blocks had both copies in one, and the loss of either room stopped the forecast.
 

@@ -452,6 +452,8 @@ These decisions explain today's design.
 - [5600](5600-the-fate-of-what-was-known.md) The fate of what was known
 - [7800](7800-labels-count-for-all-or-none.md) Labels count for all machines or for none
 - [9700](9700-two-rooms-and-a-witness.md) Two rooms and a witness
+- [11700](11700-what-waits-for-a-room.md) What waits for a room that is out
+- [11701](11701-labels-that-contradict.md) Labels that contradict each other
 - [10601](10601-a-folder-knows-how-far-it-got.md) A folder knows how far it got, and joins no history that ended sooner
 - [7801](7801-ordinary-runs-take-turns.md) Ordinary runs take turns
 - [7802](7802-a-translation-is-reused-while-its-reads-are-unchanged.md) A translation is reused while what it read is unchanged

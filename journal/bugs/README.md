@@ -116,6 +116,8 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [6725](6725-forgotten-node-of-the-release-is-called-off.md) Beside a voter that still runs 1fa55793, the health check says to start it, and `declare-lost` ends with a traceback
 - [7004](7004-a-drain-under-load-took-over-two-minutes.md) A drain under load took over two minutes
 - [10910](10910-a-moved-disk-cleared-a-faulty-node.md) A disk that moved to a faulty machine cleared that machine's node
+- [11703](11703-one-host-name-in-two-racks.md) One host name in two racks put all copies in one
+- [11704](11704-a-forgotten-label.md) One forgotten label let a rack have every copy
 
 ## Leaders and links
 
@@ -283,6 +285,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11103](11103-repairs-and-readers-waited-for-needless-replays.md) Repairs and readers waited for needless replays
 - [11500](11500-an-anchor-expired-before-its-successor-was-whole.md) An anchor expired before its successor was whole
 - [11516](11516-a-tag-waited-for-copies-that-nobody-made.md) A tag waited for copies that nobody was making
+- [11702](11702-a-room-that-was-out-lost-old-history.md) A room that was out for seconds lost old batches' history
 
 ## Memory
 

@@ -274,7 +274,7 @@ impl Ledger {
         if sim.recent_batches.contains_key(&of.id) {
             return self.discard_draft(of.sim, &of.id);
         }
-        sim.check_new_id(checked_below)?;
+        sim.check_new_id(checked_below).and(self.check_room_for_id(sim))?;
         let cohort = sim.cohort_for(confirmation.booking())?;
         self.check_draft(sim, &of, confirmation)?;
         self.check_room_until(sim, confirmation.room_until, [], 0)?;

@@ -64,13 +64,13 @@ impl Ledger {
         self.checkpoints.get(&state).is_some_and(|it| it.differences.may_be_on(node))
     }
 
-    /// Whether `state` has all its copies, and each of them needs no earlier record.
+    /// Whether `state` has all its copies, in both rooms if there are two, and none needs an earlier record.
     pub fn stands_alone(&self, state: StateId) -> bool {
         let wanted = self.copies_wanted();
         self.checkpoints.get(&state).is_some_and(|checkpoint| {
             checkpoint.all_holders().all(|mut holders| {
                 holders.retain(|&mut node| !checkpoint.differences.may_be_on(node));
-                self.are_enough(&holders, wanted)
+                self.may_replace(&holders, wanted)
             })
         })
     }

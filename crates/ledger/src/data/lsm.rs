@@ -332,7 +332,11 @@ impl Ledger {
 
     /// Applies a change to the LSM tables. A repeated or outdated change does nothing.
     pub(crate) fn update_lsm(&mut self, id: SimId, change: LsmChange) -> Result<(), Error> {
-        let lsm = &self.simulation(id)?.lsm;
+        let sim = self.simulation(id)?;
+        if self.postpones_sealing(sim) {
+            return Err(Error::Unavailable("a room is out, so no records are moved".into()));
+        }
+        let lsm = &sim.lsm;
         match change {
             LsmChange::SealBatches { sequences, ids, batches } => {
                 if sequences.start == lsm.batches_end {

@@ -16,8 +16,8 @@ use super::possible_racks::Outlook;
 use crate::{Format, Holders, Ledger, Member, Placement, Standing};
 
 impl Ledger {
-    /// How many more copies a value needs before it may be confirmed, or may replace another. That is
-    /// all that [are to be made](Self::copies_to_make), but for one in a [room that is out](super::rooms).
+    /// How many more copies a new value needs before it may be confirmed. That is all that
+    /// [are to be made](Self::copies_to_make), but for one in a [room that is out](super::rooms).
     pub fn copies_lacking(&self, holders: &[NodeId], wanted: usize) -> usize {
         match self.copies_to_make(holders, wanted) {
             1 if holders.len() >= wanted && self.is_a_room_out() => 0,
@@ -63,6 +63,15 @@ impl Ledger {
     /// Whether `holders` lack no copy without the nodes that are draining.
     pub fn are_enough(&self, holders: &[NodeId], wanted: usize) -> bool {
         self.copies_lacking(&self.non_draining(holders), wanted) == 0
+    }
+
+    /// Whether a value on `holders` may take the place of older data. A room that is out is no excuse,
+    /// since it may have that data.
+    pub(crate) fn may_replace(&self, holders: &[NodeId], wanted: usize) -> bool {
+        match self.format() >= Format::V12 {
+            true => self.stay_enough(holders, wanted),
+            false => self.are_enough(holders, wanted),
+        }
     }
 
     /// Whether `holders` will be enough when a silent room is back too, so that other copies may go.

@@ -2,7 +2,9 @@
 //!
 //! Copies follow [the rule for all racks](super::racks), so every value is in both rooms. But the loss of
 //! one leaves no second. While a whole room is silent or cannot write, new data is therefore confirmed in the other
-//! alone. It still lacks a copy, which repair makes when the room is back.
+//! alone. It still lacks a copy, which repair makes when the room is back. Until then it replaces
+//! nothing: no anchor expires, and no records are sealed or merged. They pile up as far as the disks and
+//! the ledger's memory allow.
 //!
 //! With a [witness](super::witnesses) the votes are in three places, and follow
 //! [the rules for three racks](super::votes). Without one, no division of the votes outlasts the loss
@@ -12,7 +14,8 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use super::votes::MAX_VOTERS;
-use crate::{Cause, Ledger, Member, NodeHealth};
+use crate::data::settings::LEDGER_MEMORY_DIVISOR;
+use crate::{Cause, Error, Format, Ledger, Member, NodeHealth, Simulation};
 
 /// The most votes of one room, if there is no third place. The other room has the rest.
 pub(super) const MAX_ROOM_VOTES: usize = MAX_VOTERS / 2 + 1;
@@ -42,6 +45,41 @@ impl Ledger {
     /// Whether every node of one of two rooms is silent, or cannot write.
     pub fn is_a_room_out(&self) -> bool {
         self.do_labels_count() && count_racks(self.storing()) < 2 && self.has_two_rooms()
+    }
+
+    /// Whether the records of `sim` stay where they are until a room is back. Those of an unfinished
+    /// restore need not, since the archive has them.
+    pub fn postpones_sealing(&self, sim: &Simulation) -> bool {
+        self.format() >= Format::V12 && sim.restoring.is_none() && self.is_a_room_out()
+    }
+
+    /// Whether `sim` may add to its unsealed records, although they are beyond their usual limit.
+    pub(crate) fn has_room_for_unsealed(&self, sim: &Simulation) -> bool {
+        // A witness has the ledger too, and is often the smallest node.
+        let fits =
+            |bytes| self.members.iter().all(|it| bytes < it.memory_bytes / LEDGER_MEMORY_DIVISOR);
+        self.postpones_sealing(sim) && fits(self.simulations.ledger_bytes())
+    }
+
+    /// What an operator can do when data piles up for a room that is out, if one is.
+    pub fn advice_on_room_out(&self) -> Option<String> {
+        (self.format() >= Format::V12 && self.is_a_room_out()).then_some(())?;
+        let works = |it: &Member| self.storing().any(|by| by.location.shares_rack(it.location));
+        let rack =
+            self.members.holders().filter(|it| !works(it)).find_map(|it| it.rack.as_ref())?;
+        Some(format!(
+            "Nothing expires or is sealed while rack {rack} is out. Bring it back, or give it up \
+             with `stratus remove` for each of its machines"
+        ))
+    }
+
+    /// The error for records of `sim` that are beyond their usual limit, if a room that is out is the cause.
+    pub fn lack_of_room_for_unsealed(&self, sim: &Simulation) -> Option<Error> {
+        (self.postpones_sealing(sim) && !self.has_room_for_unsealed(sim)).then_some(())?;
+        Some(Error::Unavailable(format!(
+            "the smallest node has no memory for more records. {}",
+            self.advice_on_room_out()?
+        )))
     }
 
     fn storing(&self) -> impl Iterator<Item = &Member> {

@@ -186,8 +186,8 @@ impl Simulation {
         self.readings.len() * self.reading_bytes()
     }
 
-    /// Whether the run has to wait for readings to be sealed.
-    pub fn is_sealing_behind(&self) -> bool {
+    /// Whether the ledger has more readings than it should.
+    pub(crate) fn is_sealing_behind(&self) -> bool {
         self.unsealed_reading_bytes() >= MAX_UNSEALED_BYTES
     }
 

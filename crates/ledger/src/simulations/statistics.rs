@@ -4,7 +4,7 @@
 //! time. The commit's entry also opens and starts the next iteration, and carries the statistics to
 //! every node. Recomputation reads them from the history, and never waits.
 
-use crate::{Iteration, Simulation};
+use crate::{Iteration, Ledger, Simulation};
 
 impl Simulation {
     /// The statistics that the steps of `iteration` read. The iteration before it must be a kept
@@ -35,12 +35,19 @@ impl Simulation {
         });
         self.base_statistics = inherited.collect();
     }
+}
 
-    /// The last iteration that may be open while `committed` is the newest commit.
-    pub fn last_to_open(&self, committed: Iteration) -> Iteration {
-        let is_sequential = self.definition.model.reads_statistics || self.stop_rule.is_some();
+impl Ledger {
+    /// Whether the run of `sim` has to wait until its readings are sealed.
+    pub fn awaits_sealing(&self, sim: &Simulation) -> bool {
+        sim.is_sealing_behind() && !self.has_room_for_unsealed(sim)
+    }
+
+    /// The last iteration of `sim` that may be open while `committed` is the newest commit.
+    pub fn last_to_open(&self, sim: &Simulation, committed: Iteration) -> Iteration {
+        let is_sequential = sim.definition.model.reads_statistics || sim.stop_rule.is_some();
         match () {
-            () if self.is_sealing_behind() => committed,
+            () if self.awaits_sealing(sim) => committed,
             () if is_sequential => committed + 1,
             () => Iteration::MAX,
         }

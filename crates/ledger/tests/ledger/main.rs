@@ -20,6 +20,7 @@ mod pool;
 mod probes;
 mod quotas;
 mod racks;
+mod room_out;
 mod run_space;
 mod seats;
 mod taking_back;

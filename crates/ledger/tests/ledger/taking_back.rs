@@ -145,7 +145,7 @@ fn iterations_that_are_placed_again_stay_open_while_readings_wait_to_be_sealed()
     it.add_probe("everywhere", 1 << 15);
     it.start_through(40);
     it.commit_through(35);
-    assert_eq!(it.simulation().last_to_open(35), 35);
+    assert_eq!(it.cluster.ledger().last_to_open(it.simulation(), 35), 35);
     it.cluster.apply_decision(Decision::Reassign(it.head()));
     assert_eq!(it.cluster.ledger().runs[&it.head()].opened(), 40);
 }

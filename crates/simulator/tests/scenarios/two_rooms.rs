@@ -6,6 +6,7 @@ use std::time::Duration;
 use stratus_protocol::ledger::{ANCHOR_INTERVAL, NodeHealth};
 use stratus_protocol::{Error, Request};
 use stratus_simulator::{HostId, Racks, Slowness, WITNESS_MACHINE, World};
+use stratus_store::Failure;
 
 use crate::racks::{await_safety, scene_on, votes_of, work_without};
 use crate::scene::{SECOND, Scene, each_seed};
@@ -32,20 +33,72 @@ fn await_both_rooms(world: &mut World) {
 }
 
 #[test]
-fn batches_commits_and_expiry_go_on_when_either_room_is_destroyed() {
+fn batches_and_commits_go_on_when_either_room_is_destroyed_and_expiry_once_it_is_removed() {
     each_seed(|seed| {
         for room in 0..2 {
             let (mut scene, witness) =
                 with_witness(seed, [[4, 4], [3, 3], [9, 3]][seed as usize % 3]);
             let lost = scene.world.in_rack(room);
             assert_eq!((scene.world.configured_voters(), votes_of(&scene.world, &lost)), (5, 2));
+            let nodes = Vec::from_iter(lost.iter().map(|&host| scene.member(host).id));
             work_without(&mut scene, &lost);
             scene.world.run(scene.sim, ANCHOR_INTERVAL + 5).unwrap();
+            scene.world.pass(30 * SECOND);
+            assert_eq!(scene.simulation().oldest(), 0);
+            nodes
+                .into_iter()
+                .for_each(|node| _ = scene.world.call(Request::Remove { node }).unwrap());
             let sim = scene.sim;
             scene.world.until("anchors expire", |it| it.ledger().simulations[&sim].oldest() > 0);
             assert_eq!(scene.world.stored_bytes(witness), 0);
             assert_ne!(scene.world.leader(), Some(witness));
         }
+    });
+}
+
+#[test]
+fn a_room_that_was_out_still_has_its_anchor_and_the_history_of_its_batches() {
+    each_seed(|seed| {
+        let (mut scene, _) = with_witness(seed, [3, 3]);
+        let (sim, rows) = (scene.sim, scene.rows(3));
+        let send = |scene: &mut Scene| {
+            Vec::from_iter((0..4).map(|n| scene.world.observe(sim, &n.to_string(), rows.clone())))
+        };
+        scene.world.run(sim, ANCHOR_INTERVAL - 1).unwrap();
+        let acks = send(&mut scene);
+        await_both_rooms(&mut scene.world);
+        // A room that cannot write keeps its votes, so it needs no rescue however long it is out.
+        let [lost, left] = [0, 1].map(|it| scene.world.in_rack((it + seed as usize) % 2));
+        left.iter().for_each(|&host| scene.world.fail_disk(host, Some(Failure::Writes)));
+        scene.world.run(sim, ANCHOR_INTERVAL).unwrap();
+        scene.world.pass(5 * SECOND);
+        assert!(scene.world.ledger().is_a_room_out());
+        lost.iter().for_each(|&host| scene.world.destroy(host));
+        scene.world.heal();
+        scene.world.run(sim, ANCHOR_INTERVAL + 1).unwrap();
+        assert_eq!(send(&mut scene), acks);
+        scene.observe("new");
+    });
+}
+
+#[test]
+fn seals_and_expiry_wait_for_a_room_that_is_out_and_go_on_when_it_is_back() {
+    each_seed(|seed| {
+        let (mut scene, _) = with_witness(seed, [3, 3]);
+        let (sim, out) = (scene.sim, scene.world.in_rack(seed as usize % 2));
+        out.iter().for_each(|&host| scene.world.cut_power(host));
+        scene.world.until("the room is out", |it| it.ledger().is_a_room_out());
+        let before = Vec::from_iter(scene.simulation().files());
+        (0..20).for_each(|number| _ = scene.observe(&number.to_string()));
+        scene.world.run(sim, 2 * ANCHOR_INTERVAL).unwrap();
+        scene.world.pass(30 * SECOND);
+        assert_eq!(scene.simulation().oldest(), 0);
+        assert_eq!(Vec::from_iter(scene.simulation().files()), before);
+        out.iter().for_each(|&host| scene.world.start(host));
+        scene.await_sealing();
+        scene.world.until("anchors expire", |it| {
+            it.ledger().simulations[&sim].oldest() == 2 * ANCHOR_INTERVAL
+        });
     });
 }
 
@@ -175,7 +228,7 @@ fn without_a_witness_the_room_with_fewer_votes_can_be_destroyed() {
 fn batches_go_on_while_the_only_disk_of_a_room_fails() {
     each_seed(|seed| {
         let mut scene = rooms(seed, [3, 1]);
-        scene.world.fail_disk(HostId(3), Some(stratus_store::Failure::Flushes));
+        scene.world.fail_disk(HostId(3), Some(Failure::Flushes));
         scene.observe("beside a failing disk");
         scene.world.run(scene.sim, 3).unwrap();
         scene.world.heal();
