@@ -87,7 +87,7 @@ fn the_status_says_that_a_run_waits_for_its_readings_to_be_stored() {
         scene.world.pass(120 * SECOND);
     }
     scene.start_running(49);
-    scene.world.until("it stops", |it| it.ledger().simulations[&sim].is_sealing_behind());
+    scene.world.until("it stops", |it| it.ledger().awaits_sealing(&it.ledger().simulations[&sim]));
     scene.world.pass(20 * SECOND);
     let Ok(Response::Status(status)) = scene.world.call(Request::Status) else { panic!() };
     let holdup = status.simulations.into_iter().find_map(|it| it.holdup).unwrap();
