@@ -2,7 +2,9 @@
 
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
@@ -104,3 +106,38 @@ def test_a_deletion_is_old_only_if_the_stores_clock_says_so_too(folder):
         cluster.archive.restore(folder, take_over=True)
         cluster.archive.prune(0)
         assert cluster.archive.undelete("forecast") == 3
+
+
+def test_a_client_whose_clock_is_ahead_prunes_nothing_early_and_verifies_all(folder, monkeypatch):
+    with local_cluster(2) as cluster:
+        cluster.archive.set(folder)
+        sim = archived(cluster, 3)
+        cluster.archive.wait()
+        archived(cluster, 120)
+        checked = cluster.archive.verify().checked
+        ahead = SimpleNamespace(time=lambda: time.time() + 365 * 86400, sleep=time.sleep)
+        with monkeypatch.context() as patch:
+            patch.setattr("stratus.client.archive.time", ahead)
+            assert cluster.archive.verify(86400).checked >= checked
+            sim.delete()
+            cluster.archive.prune(30 * 86400)
+        assert cluster.archive.undelete("forecast") == 120
+
+
+def test_a_deleted_simulations_files_are_verified_and_mended(folder):
+    with local_cluster(2) as cluster:
+        cluster.archive.set(folder)
+        (forecast := Forecast(cluster)).cycles([0])
+        newest = forecast.sim.committed
+        cluster.archive.wait()
+        forecast.sim.delete()
+        assert not cluster.archive.verify().problems
+        for pattern in "batches/*.parquet", "copies/batches-*":
+            file = min(folder.glob(f"simulations/*/{pattern}"))
+            contents = bytearray(file.read_bytes())
+            contents[40] ^= 1
+            file.write_bytes(contents)
+            (problem,) = cluster.archive.verify().problems
+            assert file.name in problem
+            assert problem.endswith("it has been written again")
+        assert cluster.archive.undelete("forecast") == newest

@@ -49,6 +49,15 @@ impl Store {
         Ok(newest.into_values().collect())
     }
 
+    /// The record of the simulation with this [folder](Deleted::folder), if it can be undeleted.
+    pub(crate) async fn deletion_of(&self, folder: &str) -> Result<Option<Deleted>> {
+        let names = self.last_deletions(&self.newest_catalog().await?).await?;
+        match names.iter().find(|it| it.history == folder) {
+            Some(name) => self.find_json(&name.file).await,
+            None => Ok(None),
+        }
+    }
+
     pub(crate) async fn record_deletions(&self, deletions: Vec<Deletion>, term: u64) -> Result<()> {
         for Deletion { at, name, lineage, settings } in deletions {
             let listing = Listing { lineage, is_continued: false, settings: Some(settings) };

@@ -5,6 +5,7 @@
 //! own, so any node can take over from another, and two nodes may do the same task.
 
 mod abandoned;
+mod age;
 mod background;
 mod blosc;
 mod bucket;
@@ -39,12 +40,13 @@ use std::time::Duration;
 
 use stratus_node::Handle;
 
+pub use age::time_ago;
 pub use cells::{DescribeZarr, ZarrDescription};
 pub use fault::Fault;
 pub use format::Deleted;
 pub use owner::OUTDATED;
 pub use restore::{Choice, Claim, Purpose, copy_name};
-pub use verify::{Position, Verified};
+pub use verify::{History, Position, Verified};
 
 use crate::node::Node;
 use crate::store::Store;

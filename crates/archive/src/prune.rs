@@ -15,7 +15,7 @@ use crate::catalog::{CATALOGS, catalog_file};
 use crate::cells::Zarr;
 use crate::copy::{Copier, Source};
 use crate::folder::Folder;
-use crate::format::{Batch, COPIES, Manifest, State, both_paths};
+use crate::format::{Batch, COPIES, Listing, Manifest, State, both_paths};
 use crate::store::{SIMULATIONS, Store, copies};
 use crate::{Archiver, Fault, Result, STEP_TIME};
 
@@ -64,15 +64,31 @@ impl Subject {
             promised: ledger.promised(sim),
         })
     }
+
+    /// A simulation that only the archive has, unless nothing of it was archived. No simulation of
+    /// the cluster has its id.
+    pub async fn of_deleted(store: Store, listing: Listing) -> Result<Option<Subject>> {
+        let (folder, settings) = Folder::open(store, listing).await?;
+        let Some(last) = folder.lineage.stretches.checked_sub(1) else { return Ok(None) };
+        let (definition, newest) = (folder.definition().await?, folder.manifest(last).await?);
+        let settings = settings.unwrap_or_else(|| newest.settings());
+        let promised = Promised::new(
+            &settings,
+            definition.keep_every,
+            newest.iterations.end.saturating_sub(1),
+        );
+        let (definition, lineage) = (definition.into(), folder.lineage);
+        Ok(Some(Subject { sim: SimId(0), definition, lineage, promised }))
+    }
 }
 
 impl Archiver {
-    /// Takes a step in pruning what was archived or deleted before the time `before_s`. A step
-    /// begins `from` a simulation and a stretch. Returns where the next begins, unless all is done.
+    /// Takes a step in pruning what was archived or deleted over `age_s` ago, which is the time
+    /// `before_s` by the client's clock. A step begins `from` a simulation and a stretch. Returns where the next begins, unless all is done.
     /// It adds to `problems` the damage that has kept it from pruning something.
     pub async fn prune(
         &self,
-        before_s: f64,
+        (age_s, before_s): (f64, f64),
         mut from: (SimId, u64),
         problems: &mut Vec<String>,
     ) -> Result<Option<(SimId, u64)>> {
@@ -81,6 +97,7 @@ impl Archiver {
         }
         let store = self.store().await?;
         self.hold(&store).await?;
+        let before_s = store.time_ago(age_s, before_s).await?;
         let shared = self.shared_folders(&store).await?;
         let end = Instant::now() + STEP_TIME;
         while Instant::now() < end {

@@ -20,7 +20,7 @@ use crate::cells::Zarr;
 use crate::copy::{Copier, Source};
 use crate::fault::unless_damaged;
 use crate::folder::Folder;
-use crate::format::{Batch, DEFINITION_FILE, Manifest, both_paths};
+use crate::format::{Batch, DEFINITION_FILE, Deleted, Manifest, both_paths};
 use crate::node::offload;
 use crate::owner::owner_file;
 use crate::prune::{Pruner, Subject};
@@ -36,6 +36,14 @@ pub struct Position {
     needed: usize,
     /// The digest of the chunks so far of a state, unless one of them was damaged.
     digest: Option<Digest>,
+}
+
+/// What is to be verified.
+pub enum History {
+    /// The cluster's simulation of this name.
+    Live(String),
+    /// The deleted simulation with this [folder](crate::Deleted::folder).
+    Deleted(String),
 }
 
 /// The result of one step.
@@ -66,8 +74,9 @@ enum Item {
 /// What the ledger knows of the files that were written last, and of those that may be gone.
 #[derive(Clone, Copy)]
 struct Knowledge {
-    /// Whether the files are another cluster's, which may be writing them or have been lost.
-    is_rehearsal: bool,
+    /// Whether the last files may be unfinished: they are another cluster's, which may be writing them
+    /// or have been lost, or their simulation was deleted.
+    may_be_unfinished: bool,
     /// The stretches that the last finished index covers.
     indexed: u64,
     prunings: u64,
@@ -77,7 +86,7 @@ impl Knowledge {
     fn of(ledger: &Ledger, name: &str) -> Option<(Subject, Knowledge)> {
         let sim = ledger.named(name)?;
         let knowledge = Knowledge {
-            is_rehearsal: ledger.archive.config.as_ref()?.mode == ArchiveMode::ReadOnly,
+            may_be_unfinished: ledger.archive.config.as_ref()?.mode == ArchiveMode::ReadOnly,
             indexed: sim.watermark.as_ref()?.indexed,
             prunings: ledger.archive.prunings,
         };
@@ -89,7 +98,7 @@ impl Knowledge {
     async fn newest_items(self, folder: &Folder, probes: &[String]) -> Result<Vec<Item>> {
         let (stretches, last) = (folder.lineage.stretches, folder.lineage.stretches - 1);
         let [is_manifest_finished, is_count_finished] =
-            if self.is_rehearsal { folder.finished_files().await? } else { [true; 2] };
+            if self.may_be_unfinished { folder.finished_files().await? } else { [true; 2] };
         let mut items = vec![
             Item::Document(folder.path(DEFINITION_FILE), true),
             Item::Document(folder.manifest_path(last), is_manifest_finished),
@@ -99,7 +108,8 @@ impl Knowledge {
         if let Some((file, index)) = folder.newest_index().await? {
             let pages = index.tables.segments().flat_map(index::pages);
             items.extend(pages.map(|page| Item::Document(page, true)));
-            let is_finished = !self.is_rehearsal && self.indexed >= index::indexable(stretches);
+            let is_finished =
+                !self.may_be_unfinished && self.indexed >= index::indexable(stretches);
             items.push(Item::Document(file, is_finished));
         }
         Ok(items)
@@ -162,17 +172,38 @@ impl Archiver {
         Ok(Verified { next: (at.item < files.len()).then_some(at), ..verified })
     }
 
-    /// Takes a step in verifying what was archived of the simulation `name` since `since_s`.
+    /// The name of a simulation and what is known of it, unless it is gone or has nothing archived.
+    async fn find_history(&self, which: History) -> Result<Option<(String, (Subject, Knowledge))>> {
+        let folder = match which {
+            History::Deleted(folder) => folder,
+            History::Live(name) => {
+                let find =
+                    move |it: &Ledger| Ok(Knowledge::of(it, &name).map(|found| (name, found)));
+                return self.node.look(find).await;
+            }
+        };
+        let prunings = self.node.look(|it| Ok(it.archive.prunings)).await?;
+        let store = self.store().await?;
+        let Some(Deleted { name, listing, .. }) = store.deletion_of(&folder).await? else {
+            return Ok(None);
+        };
+        let known = Knowledge { may_be_unfinished: true, indexed: 0, prunings };
+        Ok(Subject::of_deleted(store, listing).await?.map(|subject| (name, (subject, known))))
+    }
+
+    /// Takes a step in verifying what was archived of a simulation since `since_s`.
     pub async fn verify(
         &self,
-        name: String,
+        which: History,
         since_s: f64,
         from: Option<Position>,
     ) -> Result<Verified> {
         let mut verified = Verified::default();
-        let wanted = name.clone();
-        let found = self.node.look(move |it| Ok(Knowledge::of(it, &wanted))).await?;
-        let Some((subject, known)) = found else { return Ok(verified) };
+        let found = match self.find_history(which).await {
+            Ok(found) => found,
+            failure => verified.note(failure)?.flatten(),
+        };
+        let Some((name, (subject, known))) = found else { return Ok(verified) };
         let (sim, definition) = (subject.sim, subject.definition.clone());
         let mut pruner = Pruner::new(self.store().await?, subject);
         let folder = pruner.folder.clone();

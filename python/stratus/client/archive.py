@@ -176,15 +176,25 @@ class Archive:
         raise errors.NotFoundError(f"No state of {which!r} had reached the archive.")
 
     def verify(self, newer_than_s: float | None = None) -> Verification:
-        """Reads back what is archived of the cluster's simulations, or only what is this recent.
+        """Reads back what is archived, deleted simulations too, or only what is this recent.
 
         A damaged file is named, and written again from its copy or the cluster, if either has it.
         """
-        since_s = 0 if newer_than_s is None else time.time() - newer_than_s
-        names = [None, *(sim["name"] for sim in self.status()["simulations"])]
-        requests = ({"simulation": name, "since_s": since_s} for name in names)
-        all_steps = bounded_map(partial(self._steps, "verify"), requests, THREADS)
-        steps = [step for each in all_steps for step in each]
+        since = (
+            {"since_s": time.time() - newer_than_s, "age_s": newer_than_s}
+            if newer_than_s is not None
+            else {}
+        )
+        requests = [{"simulation": sim["name"]} for sim in self.status()["simulations"]]
+        steps = self._steps("verify", {})
+        try:
+            requests += [{"deleted": sim["folder"]} for sim in self.deleted()]
+        except errors.InvalidError:
+            # A record is damaged, which the check of the catalog has said.
+            if not _problems(steps):
+                raise
+        for each in bounded_map(lambda it: self._steps("verify", it | since), requests, THREADS):
+            steps += each
         return Verification(sum(step["checked"] for step in steps), _problems(steps))
 
     def prune(self, older_than_s: float) -> None:
@@ -197,7 +207,9 @@ class Archive:
         """
         if not older_than_s >= 0:
             raise errors.InvalidError(f"An age cannot be {older_than_s} s.")
-        steps = self._steps("prune", {"before_s": time.time() - older_than_s})
+        steps = self._steps(
+            "prune", {"before_s": time.time() - older_than_s, "age_s": older_than_s}
+        )
         if problems := _problems(steps):
             raise errors.InvalidError("\n".join([*problems, "All else has been pruned."]))
 

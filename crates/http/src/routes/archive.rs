@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use stratus_archive::{Choice, Claim, OUTDATED, Position};
+use stratus_archive::{Choice, Claim, History, OUTDATED, Position, time_ago};
 use stratus_protocol::ledger::{
     ANCHOR_INTERVAL, Archive, ArchiveMode, ArchiveStep, BEHIND, Comparison, Simulation,
 };
@@ -48,14 +48,19 @@ pub(super) struct Restoring {
 #[serde(deny_unknown_fields)]
 pub(super) struct Pruning {
     before_s: f64,
+    #[serde(default)]
+    age_s: f64,
     from: Option<(SimId, u64)>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Verifying {
-    /// `None` stands for the catalog.
+    /// With neither this nor `deleted`, the catalog is verified.
     simulation: Option<String>,
+    deleted: Option<String>,
+    #[serde(default)]
+    age_s: f64,
     #[serde(default)]
     since_s: f64,
     from: Option<Position>,
@@ -261,22 +266,23 @@ pub(super) async fn deleted(
 pub(super) async fn prune(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
-    JsonBody(Pruning { before_s, from }): JsonBody<Pruning>,
+    JsonBody(Pruning { before_s, age_s, from }): JsonBody<Pruning>,
 ) -> HttpResult {
     check_still_allowed(&server, &caller).await?;
     let mut problems = Vec::new();
-    let next = server.archiver.prune(before_s, from.unwrap_or_default(), &mut problems).await?;
+    let next =
+        server.archiver.prune((age_s, before_s), from.unwrap_or_default(), &mut problems).await?;
     brief(json!({"next": next, "problems": problems}))
 }
 
 pub(super) async fn verify(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
-    JsonBody(Verifying { simulation, since_s, from }): JsonBody<Verifying>,
+    JsonBody(Verifying { simulation, deleted, age_s, since_s, from }): JsonBody<Verifying>,
 ) -> HttpResult {
     server.cluster.sync(caller.arrived).await?;
-    brief(json!(match simulation {
-        Some(name) => server.archiver.verify(name, since_s, from).await?,
+    brief(json!(match simulation.map(History::Live).or(deleted.map(History::Deleted)) {
+        Some(which) => server.archiver.verify(which, time_ago(age_s, since_s), from).await?,
         None => server.archiver.verify_catalog(from).await?,
     }))
 }
