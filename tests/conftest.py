@@ -12,8 +12,10 @@ pytest_plugins = ["node_logs"]
 #: What a cluster with no `disk=` may use. A share of the free space would differ from run to run.
 DISK_BYTES = 16 << 30
 
-# Small grids stand in for large ones, so they must be divided among nodes however quick they are.
-os.environ.setdefault("STRATUS_TREAT_RUNS_AS_LARGE", "1")
+#: The folders that stage faults or check halos. Their small grids stand in for large
+#: ones, so they are divided among nodes however quick they are. All others have users' defaults.
+DIVIDED = {"ageing", "audit", "cluster", "known_issues", "power_cut", "random_models"}
+
 # OpenBLAS starts a thread for each core before a test process has taken its share of them. On
 # three cores, 32 spinning threads take 600 times as long as one. Workers inherit this variable.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -27,6 +29,11 @@ hypothesis.settings.load_profile("fixed")
 def pytest_configure(config: pytest.Config) -> None:
     if worker := getattr(config, "workerinput", None):
         take_a_share(int(worker["workerid"].removeprefix("gw")), worker["workercount"])
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    os.environ["STRATUS_TREAT_RUNS_AS_LARGE"] = str(int(item.path.parent.name in DIVIDED))
 
 
 def take_a_share(index: int, count: int) -> None:
