@@ -1,5 +1,7 @@
 """A node that has missed a revocation."""
 
+import pytest
+
 import stratus
 from cluster import voting
 from cluster.cases import Case, eventually, nudging
@@ -62,7 +64,7 @@ def test_in_an_outage_a_named_token_is_told_why_and_connects_once_it_ends(monkey
         assert "the cluster folder's token" in refusals[0]
 
 
-def test_the_services_last_answer_holds_while_there_is_no_leader():
+def test_the_service_admits_no_token_while_there_is_no_leader_to_confirm_it():
     with stratus.LocalCluster(2, threads=1) as cluster:
         cluster.simulation("forecast", nudging(), Case().initial, readers=["ada", "bo"])
         ada, bo = (cluster.create_token(user, "read") for user in ("ada", "bo"))
@@ -70,4 +72,6 @@ def test_the_services_last_answer_holds_while_there_is_no_leader():
         eventually(lambda: viewers.admits(ada))
         cluster.nodes[1].kill()
         eventually(lambda: cluster.status()["nodes"][0]["status"] == "unknown")
-        assert [viewers.admits(ada), viewers.admits(bo)] == [True, False]
+        for token in ada, bo:
+            with pytest.raises(stratus.UnavailableError):
+                viewers.admits(token)
