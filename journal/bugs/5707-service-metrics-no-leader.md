@@ -1,6 +1,6 @@
 # 5707. With no leader, `stratus cycle --metrics` answers 401 to Prometheus for the whole outage
 
-Status: current
+Status: replaced. While the cluster cannot confirm a token, the service now answers 503
 
 Area: security and limits
 
