@@ -22,4 +22,6 @@ A rewrite that fails now counts as a failed write, which it did not, since an id
 - It asked whether a node was a holder of a file's first page, in place of the whole file. A node with some of the pages then never copied the rest, and 2 of 52 seeds showed that.
 - The reports had a task of their own, with a timer. Repair's loop already wakes for every change that matters, so they are now a part of it.
 
-**The cost.** The earlier anchor stays for up to 1.3 s longer: a second until the rewrite, and a quarter until the report. On three machines or more it waited for the third copy already.
+- At first the rewrite waited for its usual turn, once a second. A test that read an expired commit just after a run then found it still there. A rewrite that holds up an expiry now begins at once.
+
+**The cost.** The earlier anchor stays until the rewrite and one more entry of the log are done. On three machines or more it waited for the third copy already.

@@ -12,6 +12,7 @@ import pytest
 import xarray as xr
 
 import stratus
+from cluster.cases import eventually
 from cluster.test_scripts_again import still
 from stratus import Sum
 from stratus.client.series import Series
@@ -119,6 +120,7 @@ def test_kept_commits_outlast_the_retention(cluster):
     series = sim.read(slice(0, None, 40))
     assert series.iteration.values.tolist() == [0, 40, 80, 120, 160]
     assert series.sel(iteration=80).equals(stratus.reference(model, initial(8), until=80))
+    eventually(lambda: sim.status()["oldest"] == 150)
     with pytest.raises(stratus.ExpiredError):
         sim.read(slice(0, None, 20))
 

@@ -4,14 +4,16 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use super::Membership;
+use super::settings::REWRITE_POLL_PERIOD;
 use crate::ledger::{Command, Holdings, NodeIncarnation};
 use crate::peers::propose;
-use crate::{NodeId, Requester, StateId};
+use crate::{Ledger, NodeId, Requester, StateId};
 
-/// Reports what has been rewritten. Returns whether other commits have yet to be.
-pub(super) async fn report_rewrites(cx: &Rc<Membership>, me: NodeIncarnation) -> bool {
+/// Reports what has been rewritten. Returns when to look again, if other commits have yet to be.
+pub(super) async fn report_rewrites(cx: &Rc<Membership>, me: NodeIncarnation) -> Option<Duration> {
     let is_whole = |&it: &StateId| !cx.store.catalog.borrow().has_differences(&cx.ledger(), it);
     let (whole, awaited): (Vec<_>, Vec<_>) =
         awaited_states(cx, me.node).into_iter().partition(is_whole);
@@ -20,7 +22,16 @@ pub(super) async fn report_rewrites(cx: &Rc<Membership>, me: NodeIncarnation) ->
         let holdings = Holdings { as_of: cx.ledger().index, blocks, ..Holdings::default() };
         propose(&cx.peers, &Requester::CLUSTER, Command::AddReplicas(me, holdings)).await.ok();
     }
-    !awaited.is_empty()
+    if awaited.iter().any(|&state| holds_up_expiry(&cx.ledger(), state)) {
+        cx.store.rewrite_awaited.notify();
+        return Some(Duration::ZERO);
+    }
+    (!awaited.is_empty()).then_some(REWRITE_POLL_PERIOD)
+}
+
+fn holds_up_expiry(ledger: &Ledger, state: StateId) -> bool {
+    let owner = ledger.simulations.get(&state.sim);
+    owner.is_some_and(|it| (it.oldest() + 1..=it.oldest_due()).contains(&state.iteration))
 }
 
 /// The durable commits of which the ledger lists this node as a holder that may have differences.
