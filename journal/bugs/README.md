@@ -432,7 +432,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [4602](4602-a-cut-off-node-showed-simulations-to-a-revoked-token.md) A node that was cut off showed simulations to a revoked token (K39) *(replaced)*
 - [4737](4737-service-metrics-open-to-all.md) `stratus cycle --metrics` serves every token if the simulation is named `forecast`, whatever its readers
 - [5400](5400-a-cut-off-node-showed-the-nodes-to-a-revoked-token.md) A node that was cut off showed the nodes to a revoked token (K39)
-- [5707](5707-service-metrics-no-leader.md) With no leader, `stratus cycle --metrics` answers 401 to Prometheus for the whole outage
+- [5707](5707-service-metrics-no-leader.md) With no leader, `stratus cycle --metrics` answers 401 to Prometheus for the whole outage *(replaced)*
 - [7601](7601-the-service-showed-every-user-its-progress.md) By default the service showed every user its forecast's name and progress
 - [7703](7703-a-backup-revived-revoked-tokens.md) A backup, a rescue or a restore brought back revoked tokens
 - [7901](7901-a-revocation-that-the-archive-never-got.md) A cluster that has lost its archive confirms a revocation, and a restore undoes it
@@ -933,6 +933,8 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [7906](7906-a-rehearsal-beside-a-delete.md) A rehearsal fails if the archive's cluster deletes a simulation meanwhile
 - [7907](7907-a-restored-tag-cannot-be-repeated.md) After a restore, a call that repeats a tag never returns
 - [8802](8802-a-rehearsal-found-a-half-written-manifest.md) A rehearsal called a half-written manifest damage
+- [11517](11517-a-clock-that-was-ahead-pruned-fresh-data.md) A client's clock that was ahead pruned fresh data
+- [11518](11518-verify-passed-over-deleted-simulations.md) Verification passed over deleted simulations
 
 ## The cycling service
 
