@@ -2,16 +2,18 @@
 
 import logging
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from stratus import errors
 from stratus.client.history import Ack
 from stratus.client.simulation import Simulation
+from stratus.service import metrics
 from stratus.service.copies import hash_of
 from stratus.service.decoding import Decoder
 from stratus.service.dividing import CycleBooking, FileSender, LateError, part_id
-from stratus.service.faults import BadFileError, NotNowError
+from stratus.service.faults import BadFileError, NotNowError, confirmed
 from stratus.service.journal import SentFile
 from stratus.service.reading import UnreadableError
 from stratus.service.site import Site
@@ -62,6 +64,37 @@ class TakenFiles:
         self._journal.add_batches(acks)
         self._forget_lost(name, {} if acks else spans)
 
+    def send_lost_rows(self) -> None:
+        """Sends the rows again that a rescue has lost, of batches that the simulation lists."""
+        for sequence in self._simulation.status().get("lost_batches", ()):
+            for ack in self._simulation.batches(sequence, sequence + 1):
+                log.warning("no node has the rows of %s, so they are sent again", ack.id)
+                try:
+                    ((_, table),) = self.tables([ack])
+                    name, _ = self._journal.file_of(ack.id, ack.first_iteration)
+                    invalid = (self._journal.file(name) or self._settings).invalid
+                    booking = CycleBooking(invalid=invalid)
+                    FileSender(self._simulation, ack.id, booking).send({0: table})
+                except BadFileError as error:
+                    log.error("%s cannot be sent again: %s", ack.id, error)
+                    metrics.failed_uploads.inc()
+
+    def set_aside_if_taken_back(self, id: str, first: int) -> None:
+        """Leaves out a file that a restore to a chosen commit has kept, if taken/ lacks it."""
+        name, spans = self._journal.file_of(id, first)
+        sent, simulation = self._journal.file(name), self._simulation
+        if not sent or sent.rewind_count >= simulation._description["rewind_count"]:
+            return
+        if (source := self._source(name, sent)) and hash_of(source) == sent.hash:
+            return
+        acks = filter(None, (simulation.batch(part_id(name, it)) for it in spans))
+        if ids := [it.id for it in acks if not it.is_set_aside]:
+            try:
+                confirmed(partial(simulation.set_aside, ids), simulation.status)
+            except BadFileError as refusal:
+                return log.warning("taken/ lacks %s, but it counts: %s", name, refusal)
+            self._inbox.explain(name, "It was taken back. Give a mended file another name.")
+
     def tables(self, acks: list[Ack]) -> list[tuple[Ack, Any]]:
         """The rows of batches that the simulation has. Raises `InvalidError` if a file is gone."""
         tables, found = {}, []
@@ -69,7 +102,7 @@ class TakenFiles:
             name, spans = self._journal.file_of(ack.id, ack.first_iteration)
             if name not in tables:
                 if not (source := self._source(name, sent := self._journal.file(name))):
-                    raise errors.InvalidError(f"taken/ has no file for the batch {name}")
+                    raise BadFileError(f"taken/ has no file for the batch {name}")
                 tables[name] = self._read_as_sent(source, sent)
             (start,) = (it for it in spans if part_id(name, it) == ack.id)
             found.append((ack, tables[name].slice(start, spans[start])))

@@ -1,5 +1,6 @@
 """Runs cycles for as long as the simulation stays within reach, and loses nothing."""
 
+import contextlib
 import itertools
 import logging
 import math
@@ -8,7 +9,7 @@ from dataclasses import replace
 from functools import partial
 
 from stratus.client.simulation import Simulation
-from stratus.errors import ConflictError
+from stratus.errors import ConflictError, UnavailableError
 from stratus.service import forecast, metrics, recognition, sound_state
 from stratus.service.files import Files
 from stratus.service.intake import Intake
@@ -18,6 +19,8 @@ from stratus.service.site import Site
 
 #: How often a service that waits for a cut-off checks that the simulation has not gone back.
 CHECK_PERIOD_S = 5.0
+#: How often a cycle that has not ended is checked for rows that a rescue has lost.
+STALL_S = 20.0
 #: After an outage, a cycle waits for its files for up to this part of the outage's length.
 CATCH_UP_SHARE = 0.1
 #: If the last analysis is dated further ahead than this, the service does not wait for that date.
@@ -56,6 +59,7 @@ class Session:
             self._journal.clear_suspicion(self._status["committed"], self._status["rewind_count"])
         self._record_batches()
         self._files.finish_interrupted()
+        self._taken.send_lost_rows()
         if cycle := self._catch_up():
             self._check_last_date()
         with self._intake:
@@ -124,6 +128,8 @@ class Session:
                 log.warning("the simulation lacks %s, so it is sent again", id)
                 source = self._forecasts if forecast.ID.fullmatch(id) else self._taken
                 source.send_again(id, first)
+            else:
+                self._taken.set_aside_if_taken_back(id, first)
         for first in sorted({first for id, first in due if forecast.ID.fullmatch(id)}):
             self._forecasts.renew(first)
 
@@ -201,7 +207,12 @@ class Session:
         time.sleep(max(moment_s - self._now_s(), 0))
 
     def _compute(self, cycle: Cycle) -> None:
-        self._simulation.run(cycle.until, progress=False)
+        while True:
+            with contextlib.suppress(UnavailableError):
+                self._simulation.run(cycle.until, timeout_s=STALL_S, progress=False)
+                break
+            # This raises if the cluster is away.
+            self._taken.send_lost_rows()
         seconds = self._now_s() - cycle.date_s - self._settings.cut_off_s
         is_repeated = self._journal.published(cycle)[0]
         self._publish_through(cycle.until)

@@ -117,6 +117,11 @@ impl Ledger {
         self.settle();
     }
 
+    /// Whether this ledger, or one that it continues, was made by a rescue.
+    pub(crate) fn was_rescued(&self) -> bool {
+        self.last_incarnation.0 >= SKIPPED_IDS
+    }
+
     /// Whether a rescue left several members, and no second node has joined since. The founder may
     /// then have been given up by a later rescue, which made another cluster of the others.
     pub fn awaits_survivors(&self) -> bool {

@@ -98,6 +98,20 @@ impl Simulation {
         }
     }
 
+    /// Whether a restore to a chosen commit has kept these batches, though they were booked for
+    /// later iterations, which have yet to start. It can only give up the last ones to arrive.
+    fn are_left_by_restore(&self, acks: &[Ack]) -> bool {
+        let cut = self.watermark.as_ref().and_then(|it| it.lineage.cuts.last());
+        let is_left = |ack: &Ack| {
+            cut.is_some_and(|it| ack.sequence < it.sequences_end)
+                && ack.first_iteration > self.started
+        };
+        self.restoring.is_none()
+            && !acks.is_empty()
+            && acks.iter().all(is_left)
+            && self.succession.set_aside.0.len() + acks.len() <= MAX_SET_ASIDE
+    }
+
     /// The last iteration in which a batch takes part.
     pub(crate) fn last_iteration_with(&self, ack: Ack) -> Iteration {
         self.definition.last_iteration(self.succession.set_aside.apply(ack).cohort())
@@ -181,7 +195,7 @@ impl Simulation {
 }
 
 /// Removes the batches with the `wanted` sequences, and returns each by itself.
-fn take_batches<T>(cohorts: &mut Cohorts, wanted: &BTreeMap<u64, T>) -> Batches {
+pub(crate) fn take_batches<T>(cohorts: &mut Cohorts, wanted: &BTreeMap<u64, T>) -> Batches {
     let mut taken = Batches::new();
     cohorts.retain(|&cohort, parcel_refs| {
         parcel_refs.retain_mut(|shared| {
@@ -200,7 +214,7 @@ fn take_batches<T>(cohorts: &mut Cohorts, wanted: &BTreeMap<u64, T>) -> Batches 
 }
 
 /// A cohort lists each parcel once, in the order of their sequences.
-fn put_batch(cohorts: &mut Cohorts, cohort: Cohort, own: &ParcelRef) {
+pub(crate) fn put_batch(cohorts: &mut Cohorts, cohort: Cohort, own: &ParcelRef) {
     let parcel_refs = cohorts.entry(cohort).or_default();
     if let Some(shared) = parcel_refs.iter_mut().find(|it| it.parcel == own.parcel) {
         shared.sequences.iter_mut().zip(&own.sequences).for_each(|(it, own)| *it = it.or(*own));
@@ -216,7 +230,16 @@ impl Ledger {
         if self.format() < Format::V10 {
             return self.supersede(id, acks);
         }
+        let has_leftovers = self.format() >= Format::V12;
         let sim = self.simulation_mut(id)?;
+        if has_leftovers && sim.are_left_by_restore(acks) {
+            let marks = acks.iter().map(|ack| (ack.sequence, ack.first_iteration));
+            sim.succession.set_aside.0.extend(marks);
+            sim.shorten_batches();
+            sim.note_change();
+            self.restart_runs(self.runs_of(id).map(|(run, _)| run).collect());
+            return Ok(());
+        }
         let failed = sim.check_set_aside(acks)?;
         sim.succession.set_aside.0.extend(acks.iter().map(|ack| (ack.sequence, failed)));
         sim.shorten_batches();
