@@ -11,6 +11,7 @@ import xarray as xr
 import stratus
 from cluster.cases import eventually
 from service.office import MAX_ROWS, PERSISTENCE, Office, summing
+from stratus.service.cycles import _mend
 from stratus.service.failures import Inquiry
 from stratus.service.settings import Settings
 from stratus.service.site import opened
@@ -177,6 +178,19 @@ def test_no_file_is_blamed_for_a_failure_that_does_not_repeat(office, monkeypatc
     with opened(Settings(office.name, office.inbox, 1, 1, 1)) as site:
         trials = Trials(office.cluster, office.sim, site, None)
         assert Inquiry(office.sim, site, trials).culprit() is None
+
+
+def test_a_failure_is_cleared_once_however_often_the_service_starts(office, monkeypatch):
+    crashed = {"failure": {"iteration": 1, "batch": None, "message": "its work crashed nodes"}}
+    status, cleared = office.sim.status() | crashed, []
+    monkeypatch.setattr(office.sim, "status", lambda: status)
+    monkeypatch.setattr(office.sim, "clear_failure", lambda: cleared.append(1))
+    for goes_on in True, False:
+        with opened(Settings(office.name, office.inbox, 1, 1, 1)) as site:
+            site.publisher.follow(office.sim, status)
+            trials = Trials(office.cluster, office.sim, site, None)
+            assert _mend(office.sim, site, trials) == goes_on
+    assert cleared == [1]
 
 
 def test_a_file_is_tried_on_a_published_analysis_if_the_sound_states_have_expired(office):

@@ -3,32 +3,38 @@
 import contextlib
 import shutil
 
+import numpy as np
 import pytest
 
 import stratus
 from cluster import voting
-from cluster.cases import eventually
+from cluster.cases import eventually, settle
 from cluster.test_rescue import rescue
 from service.office import MAX_ROWS, Office
 from stratus.service.journal import Cycle, Journal
 
 
-def test_the_rows_that_a_rescue_has_lost_are_sent_again(tmp_path):
+def test_the_inputs_that_a_rescue_has_lost_are_sent_again(tmp_path):
     with stratus.LocalCluster(3, threads=1) as cluster:
         survivor, *lost = cluster.nodes
         office = Office(cluster, "forecast", tmp_path)
         eventually(lambda: len(voting.voting(cluster)) == 3)
-        eventually(lambda: cluster.status()["lacking_copies"] == 0)
+        office.run(1)
+        # A tag gives the commit a copy on every node.
+        office.sim.tag("kept", 1)
+        settle(cluster)
         voting.copy_folder(survivor, tmp_path / "before")
-        office.deliver("divided.parquet", [100] * (MAX_ROWS + 1), 0)
+        office.deliver("divided.parquet", [100] * (MAX_ROWS + 1), 1)
         for number in range(4):
-            office.deliver(f"{number}.parquet", [number, None], 0)
-        office.settings["invalid"] = "drop"
-        office.run_until(0.5, lambda: not [*office.inbox.glob("*.parquet")])
+            office.deliver(f"{number}.parquet", [number, None], 1)
+        np.savez(guess := tmp_path / "guess.npz", n=np.full(8, 10_000.0))
+        office.settings |= {"invalid": "drop", "forecast": f'cp {guess} "$STRATUS_OUTPUT"'}
+        office.run_until(1.5, lambda: office.sim.status()["batch_count"] == 7)
+        guess.unlink()
         office.sim.observe(by_hand := {"x": [0.0], "v": [1000.0]}, "by-hand")
         acks = list(office.sim.batches())
 
-        # The survivor keeps its log and the first guess, but none of the rows.
+        # The survivor keeps its log and the commit, but none of the inputs.
         voting.ask(cluster, survivor, "GET", "/v1/simulations")
         voting.cut_power(cluster.nodes)
         shutil.copy(tmp_path / "before/records", survivor.dir)
@@ -44,8 +50,13 @@ def test_the_rows_that_a_rescue_has_lost_are_sent_again(tmp_path):
         with pytest.raises(stratus.ConflictError, match="other values"):
             sim.observe(by_hand | {"v": [1.0]}, "by-hand")
         assert sim.observe(by_hand, "by-hand") == acks[-1]
-        office.run(1)
-        assert (office.totals(), list(sim.batches())) == ([1506], acks)
+        # The cycle has begun, and waits for its inputs.
+        with contextlib.closing(Journal(office.journal)) as journal:
+            journal.save(Cycle(2, 2, office.date_s(2), is_closed=True))
+        sim.run(2, wait=False)
+        office.run(2)
+        assert office.totals() == [0, 81_506]
+        assert all(sim.batch(it.id) == it for it in acks if not it.is_assignment)
         assert "lost_batches" not in sim.status()
 
 

@@ -159,8 +159,9 @@ class Running(Reading):
         """Lets a failed simulation go on without these batches, at the next `run`.
 
         They leave from the iteration that failed, so no commit changes. Their ids stay in use, and
-        the history gives them `is_set_aside` and the lifetime that they really had. It also takes
-        batches that a restore to a chosen commit has kept, if their iterations have not started.
+        the history gives them `is_set_aside` and the lifetime that they really had. Before their
+        iterations start, it also takes batches that a restore to a chosen commit has kept, and
+        assignments that a rescue has lost.
         """
         request = {"batches": [batches] if isinstance(batches, str) else list(batches)}
         self._transport.change("POST", f"{self._path}/set-aside", request, kind="create")

@@ -61,7 +61,6 @@ def serve(
 def _keep_trying(
     connect: Callable[[], Cluster], define: Define, site: Site, model: Model | None
 ) -> None:
-    retried: set[int] = set()
     accepts_older = site.settings.accepts_older
     while True:
         try:
@@ -79,7 +78,7 @@ def _keep_trying(
                 try:
                     return Session(simulation, site).run()
                 except errors.ModelError:
-                    if not _mend(simulation, site, trials, retried):
+                    if not _mend(simulation, site, trials):
                         raise
         except PASSING as error:
             _wait(error)
@@ -95,8 +94,8 @@ def _wait(reason: object) -> None:
     time.sleep(RETRY_S)
 
 
-def _mend(simulation: Simulation, site: Site, trials: Trials, retried: set[int]) -> bool:
-    """Lets a failed simulation go on, if it can. No iteration is `retried` unchanged twice."""
+def _mend(simulation: Simulation, site: Site, trials: Trials) -> bool:
+    """Lets a failed simulation go on, if it can. No iteration is retried unchanged twice."""
     if not (failure := (status := simulation.status())["failure"]):
         return False
     # A trial would pass, but whether to build on doubtful commits is for a person to decide.
@@ -116,14 +115,14 @@ def _mend(simulation: Simulation, site: Site, trials: Trials, retried: set[int])
             site.journal.set_aside(ids, failed)
         simulation.set_aside(ids)
         return True
-    if failed in retried:
+    if site.journal.has_retried(failed):
         return False
-    retried.add(failed)
     log.error("iteration %d failed, but passes in a trial: %s", failed, failure["message"])
     try:
         simulation.clear_failure()
     except (errors.AccessError, errors.ConflictError):
         return False
+    site.journal.mark_retried(failed)
     return True
 
 

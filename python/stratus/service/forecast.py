@@ -11,6 +11,7 @@ from typing import Any
 
 from stratus import durable, errors
 from stratus.client import assignment
+from stratus.client.history import Ack
 from stratus.client.initial import Initial
 from stratus.client.simulation import Simulation
 from stratus.client.transport import segment
@@ -122,6 +123,19 @@ class Forecasts:
             self.send_again(self._next_id(first), first)
             if id := self._stale(first):
                 raise NotNowError(f"{id} was made from another analysis, and must be made again.")
+
+    def replace_lost(self, ack: Ack) -> None:
+        """Assigns a result under another id, in place of an assignment that a rescue has lost."""
+        first = ack.first_iteration
+        # Its iteration may have started, and cannot end.
+        self._simulation.cancel()
+        for lost in (it for it in self._assigned(first)[-1:] if it.id == ack.id):
+            result = self._result(id := self._next_id(first))
+            if self._is_kept(lost) and not result.exists():
+                durable.copy(self._result(lost.id), result)
+            self._journal.add_forecast(replace(lost, id=id))
+            self.send_again(id, first)
+        self._simulation.set_aside(ack.id)
 
     def check_start(self, cycle: Cycle) -> None:
         """Raises if a cycle has been run from such a first guess."""

@@ -195,6 +195,13 @@ class Journal:
         self._run("update cycles set is_due = 1 where until > ?", commit)
         lowered = "recorded = min(recorded, ?), set_aside_through = min(set_aside_through, ?)"
         self._run(f"update simulation set {lowered}", batch_count, commit)
+        self._run("delete from retried where iteration != ?", commit + 1)
+
+    def has_retried(self, iteration: int) -> bool:
+        return bool(self._run("select 1 from retried where iteration = ?", iteration))
+
+    def mark_retried(self, iteration: int) -> None:
+        self._run("replace into retried values (?)", iteration)
 
     def published(self, cycle: Cycle) -> tuple[str | None, str | None]:
         """The digest and the hash of the inputs that were last published for a cycle."""

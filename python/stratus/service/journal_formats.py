@@ -57,6 +57,8 @@ update simulation set is_just_upgraded = 1;
 _TO_FORMAT_5 = """
 -- The simulations that the journal has described before, whose forks have replaced them.
 create table if not exists former (name text not null, identity text not null);
+-- The iterations whose failure the service has cleared.
+create table if not exists retried (iteration integer primary key);
 update simulation set is_just_upgraded = 1;
 """
 #: The script that brings a journal from each format to the next. `user_version` has its format.

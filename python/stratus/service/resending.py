@@ -64,20 +64,16 @@ class TakenFiles:
         self._journal.add_batches(acks)
         self._forget_lost(name, {} if acks else spans)
 
-    def send_lost_rows(self) -> None:
-        """Sends the rows again that a rescue has lost, of batches that the simulation lists."""
-        for sequence in self._simulation.status().get("lost_batches", ()):
-            for ack in self._simulation.batches(sequence, sequence + 1):
-                log.warning("no node has the rows of %s, so they are sent again", ack.id)
-                try:
-                    ((_, table),) = self.tables([ack])
-                    name, _ = self._journal.file_of(ack.id, ack.first_iteration)
-                    invalid = (self._journal.file(name) or self._settings).invalid
-                    booking = CycleBooking(invalid=invalid)
-                    FileSender(self._simulation, ack.id, booking).send({0: table})
-                except BadFileError as error:
-                    log.error("%s cannot be sent again: %s", ack.id, error)
-                    metrics.failed_uploads.inc()
+    def send_lost_rows(self, ack: Ack) -> None:
+        """Sends the rows again that a rescue has lost, of a batch that the simulation lists."""
+        name, _ = self._journal.file_of(ack.id, ack.first_iteration)
+        booking = CycleBooking(invalid=(self._journal.file(name) or self._settings).invalid)
+        try:
+            ((_, table),) = self.tables([ack])
+            FileSender(self._simulation, ack.id, booking).send({0: table})
+        except BadFileError as error:
+            log.error("%s cannot be sent again: %s", ack.id, error)
+            metrics.failed_uploads.inc()
 
     def set_aside_if_taken_back(self, id: str, first: int) -> None:
         """Leaves out a file that a restore to a chosen commit has kept, if taken/ lacks it."""

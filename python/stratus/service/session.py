@@ -59,7 +59,7 @@ class Session:
             self._journal.clear_suspicion(self._status["committed"], self._status["rewind_count"])
         self._record_batches()
         self._files.finish_interrupted()
-        self._taken.send_lost_rows()
+        self._replace_lost()
         if cycle := self._catch_up():
             self._check_last_date()
         with self._intake:
@@ -132,6 +132,16 @@ class Session:
                 self._taken.set_aside_if_taken_back(id, first)
         for first in sorted({first for id, first in due if forecast.ID.fullmatch(id)}):
             self._forecasts.renew(first)
+
+    def _replace_lost(self) -> None:
+        """Sends again what the simulation lists, but no node has held since a rescue."""
+        for sequence in self._simulation.status().get("lost_batches", ()):
+            for ack in self._simulation.batches(sequence, sequence + 1):
+                log.warning("no node holds %s, so it is sent again", ack.id)
+                if forecast.ID.fullmatch(ack.id):
+                    self._forecasts.replace_lost(ack)
+                else:
+                    self._taken.send_lost_rows(ack)
 
     def _add_cycle(self, commit: int, date_s: int) -> Cycle | None:
         """The cycle after the analysis that has this commit and date, unless that is the last."""
@@ -212,7 +222,7 @@ class Session:
                 self._simulation.run(cycle.until, timeout_s=STALL_S, progress=False)
                 break
             # This raises if the cluster is away.
-            self._taken.send_lost_rows()
+            self._replace_lost()
         seconds = self._now_s() - cycle.date_s - self._settings.cut_off_s
         is_repeated = self._journal.published(cycle)[0]
         self._publish_through(cycle.until)

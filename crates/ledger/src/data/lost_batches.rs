@@ -30,11 +30,24 @@ impl Ledger {
     /// Otherwise their holders are only away, and nobody pays for the search.
     pub fn lost_batches<'a>(&'a self, sim: &'a Simulation) -> impl Iterator<Item = u64> + 'a {
         let cohorts = self.was_rescued().then_some(&sim.cohorts);
-        let is_lost = |it: &&ParcelRef| {
-            self.parcels.get(&it.parcel).is_some_and(|parcel| parcel.holders.is_empty())
-        };
-        let lost = cohorts.into_iter().flat_map(BTreeMap::values).flatten().filter(is_lost);
+        let kept = cohorts.into_iter().flat_map(BTreeMap::values).flatten();
+        let lost = kept.filter(|it| self.has_no_holder(it.parcel));
         lost.flat_map(|it| it.sequences.iter().flatten().copied())
+    }
+
+    /// As [`Self::lost_batches`], for the assignments that no commit has read yet. Such a one can be
+    /// set aside, for another to take its place.
+    pub fn lost_assignments<'a>(&'a self, sim: &'a Simulation) -> impl Iterator<Item = u64> + 'a {
+        let next = (sim.committed.unwrap_or(0) + 1, 0);
+        let waiting = self.was_rescued().then(|| sim.assignments.range(next..));
+        let lost = waiting.into_iter().flatten().filter(|(_, assignment)| {
+            assignment.pieces.iter().any(|&(_, parcel)| self.has_no_holder(parcel))
+        });
+        lost.map(|(&(_, sequence), _)| sequence)
+    }
+
+    fn has_no_holder(&self, parcel: ParcelId) -> bool {
+        self.parcels.get(&parcel).is_some_and(|it| it.holders.is_empty())
     }
 
     /// Changes nothing unless the batch is still lost.

@@ -98,20 +98,6 @@ impl Simulation {
         }
     }
 
-    /// Whether a restore to a chosen commit has kept these batches, though they were booked for
-    /// later iterations, which have yet to start. It can only give up the last ones to arrive.
-    fn are_left_by_restore(&self, acks: &[Ack]) -> bool {
-        let cut = self.watermark.as_ref().and_then(|it| it.lineage.cuts.last());
-        let is_left = |ack: &Ack| {
-            cut.is_some_and(|it| ack.sequence < it.sequences_end)
-                && ack.first_iteration > self.started
-        };
-        self.restoring.is_none()
-            && !acks.is_empty()
-            && acks.iter().all(is_left)
-            && self.succession.set_aside.0.len() + acks.len() <= MAX_SET_ASIDE
-    }
-
     /// The last iteration in which a batch takes part.
     pub(crate) fn last_iteration_with(&self, ack: Ack) -> Iteration {
         self.definition.last_iteration(self.succession.set_aside.apply(ack).cohort())
@@ -225,14 +211,29 @@ pub(crate) fn put_batch(cohorts: &mut Cohorts, cohort: Cohort, own: &ParcelRef) 
 }
 
 impl Ledger {
+    /// Whether these batches have yet to start, and each is an assignment that a rescue has lost, or
+    /// was kept by a restore to a chosen commit. That can only give up the last ones to arrive.
+    fn are_leftovers(&self, id: SimId, acks: &[Ack]) -> Result<bool, Error> {
+        let sim = self.simulation(id)?;
+        let cut = sim.watermark.as_ref().and_then(|it| it.lineage.cuts.last());
+        let is_leftover = |ack: &Ack| {
+            cut.is_some_and(|it| ack.sequence < it.sequences_end)
+                || self.lost_assignments(sim).any(|it| it == ack.sequence)
+        };
+        Ok(sim.restoring.is_none()
+            && !acks.is_empty()
+            && acks.iter().all(|ack| ack.first_iteration > sim.started && is_leftover(ack))
+            && sim.succession.set_aside.0.len() + acks.len() <= MAX_SET_ASIDE)
+    }
+
     /// Makes a failed simulation idle, without these batches from the failed iteration on.
     pub(crate) fn set_aside(&mut self, id: SimId, acks: &[Ack]) -> Result<(), Error> {
         if self.format() < Format::V10 {
             return self.supersede(id, acks);
         }
-        let has_leftovers = self.format() >= Format::V12;
+        let are_leftovers = self.format() >= Format::V12 && self.are_leftovers(id, acks)?;
         let sim = self.simulation_mut(id)?;
-        if has_leftovers && sim.are_left_by_restore(acks) {
+        if are_leftovers {
             let marks = acks.iter().map(|ack| (ack.sequence, ack.first_iteration));
             sim.succession.set_aside.0.extend(marks);
             sim.shorten_batches();
