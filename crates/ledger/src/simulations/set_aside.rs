@@ -221,6 +221,7 @@ impl Ledger {
                 || self.lost_assignments(sim).any(|it| it == ack.sequence)
         };
         Ok(sim.restoring.is_none()
+            && sim.failure.is_none()
             && !acks.is_empty()
             && acks.iter().all(|ack| ack.first_iteration > sim.started && is_leftover(ack))
             && sim.succession.set_aside.0.len() + acks.len() <= MAX_SET_ASIDE)
