@@ -26,9 +26,10 @@ from service.office import MAX_ROWS, PERSISTENCE, Office
 from stratus.client.connections import Answer
 from stratus.client.table_files import Rows
 from stratus.client.transport import Transport
-from stratus.service import session
+from stratus.service import files, session
 from stratus.service.files import Files
 from stratus.service.forecast import Forecasts
+from stratus.service.inbox import Arrival
 from stratus.service.journal import Journal
 
 SERVICE = str(Path(session.__file__).parent)
@@ -101,16 +102,17 @@ class EachStep:
             return wrapped
 
         # A file or a forecast that fails is left to a later cycle. These save waiting for that.
-        def take_at_once(files, file, open_cycle):
+        def take_at_once(taker, file, open_cycle):
             count = None
             while count != (count := len(taken)) and file.path.exists():
-                take(files, file, open_cycle)
+                take(taker, file, open_cycle)
 
         def prepare_at_once(forecasts, cycle):
             count = None
             while count != (count := len(taken)) and not forecasts.date_of(cycle):
                 prepare(forecasts, cycle)
 
+        files.RETRY_S, Arrival.has_failed = 0, False
         Transport.exchange, Files.take, Forecasts.prepare = request, take_at_once, prepare_at_once
         calls = [(Journal, "_run"), (Journal, "_run_each")]
         if "journal" not in self.error:

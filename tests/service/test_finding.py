@@ -22,12 +22,11 @@ def test_the_service_and_its_check_of_tokens_outlast_the_given_node(tmp_path):
         given, *others = cluster.nodes
         options = ["--cluster", given.url, "--ca", cluster.dir / "ca.pem", "--every", "1s"]
         options += ["--token-file", cluster.dir / "token", "--metrics", address]
-        old = cluster.create_token("prometheus:old", "read")
+        old, new = (cluster.create_token(f"prometheus:{it}", "read") for it in ("old", "new"))
         with (service := Service(cluster, tmp_path, "forecast", *options)):
             eventually(service.analyses)
             eventually(lambda: status_of_scrape(address, old) == 200)
             given.kill()
-            new = cluster.create_token("prometheus:new", "read")
             cluster.revoke_token("prometheus:old")
             eventually(lambda: [status_of_scrape(address, it) for it in (old, new)] == [401, 200])
         count = len(service.analyses())
