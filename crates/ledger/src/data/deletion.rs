@@ -21,7 +21,7 @@ impl Ledger {
     }
 
     /// Drops the `released` parcels that no simulation uses any more.
-    pub(super) fn drop_unused_parcels(&mut self, mut released: BTreeSet<ParcelId>) {
+    pub(crate) fn drop_unused_parcels(&mut self, mut released: BTreeSet<ParcelId>) {
         let mut used = self.simulations.values().flat_map(Simulation::parcels);
         while !released.is_empty()
             && let Some(parcel) = used.next()

@@ -181,7 +181,7 @@ impl Simulation {
 }
 
 /// Removes the batches with the `wanted` sequences, and returns each by itself.
-pub(crate) fn take_batches<T>(cohorts: &mut Cohorts, wanted: &BTreeMap<u64, T>) -> Batches {
+pub(super) fn take_batches<T>(cohorts: &mut Cohorts, wanted: &BTreeMap<u64, T>) -> Batches {
     let mut taken = Batches::new();
     cohorts.retain(|&cohort, parcel_refs| {
         parcel_refs.retain_mut(|shared| {
@@ -200,7 +200,7 @@ pub(crate) fn take_batches<T>(cohorts: &mut Cohorts, wanted: &BTreeMap<u64, T>) 
 }
 
 /// A cohort lists each parcel once, in the order of their sequences.
-pub(crate) fn put_batch(cohorts: &mut Cohorts, cohort: Cohort, own: &ParcelRef) {
+pub(super) fn put_batch(cohorts: &mut Cohorts, cohort: Cohort, own: &ParcelRef) {
     let parcel_refs = cohorts.entry(cohort).or_default();
     if let Some(shared) = parcel_refs.iter_mut().find(|it| it.parcel == own.parcel) {
         shared.sequences.iter_mut().zip(&own.sequences).for_each(|(it, own)| *it = it.or(*own));

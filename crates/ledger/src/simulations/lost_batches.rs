@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::simulations::set_aside::{put_batch, take_batches};
+use super::set_aside::{put_batch, take_batches};
 use crate::{Error, Ledger, NodeIncarnation, Parcel, ParcelId, ParcelRef, SimId, Simulation};
 
 /// A stored parcel that has the rows of one lost batch.
