@@ -987,6 +987,9 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11407](11407-member-files-had-the-wrong-time.md) After a failed forecast, member files had the wrong time
 - [11408](11408-the-service-had-no-step-for-go-on.md) The service had no step for `go-on`
 - [11409](11409-the-cluster-was-sought-at-its-first-urls-alone.md) The cluster was sought at its first URLs alone
+- [11411](11411-a-file-that-was-taken-back-still-counted.md) A file that was taken back still counted
+- [11412](11412-batches-that-a-rescue-lost-could-not-be-sent-again.md) Batches that a rescue had lost could not be sent again
+- [11413](11413-a-failure-was-cleared-at-every-start.md) The service cleared a failure again at every start
 
 ## Tools for operators
 
