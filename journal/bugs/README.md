@@ -781,6 +781,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11609](11609-wait-hung-past-a-rule.md) `wait` hung past a rule
 - [11610](11610-the-command-left-out-a-file-beyond-until.md) The command left out a file beyond `--until`
 - [11611](11611-tags-of-a-repeated-script.md) A repeated script was refused its tag, or got another
+- [11612](11612-a-new-file-was-dropped-for-its-paths-older-bytes.md) A new file was dropped for its path's older bytes
 
 ## Files and the filter
 

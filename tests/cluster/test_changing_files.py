@@ -190,6 +190,16 @@ def test_the_next_days_file_is_not_dropped_for_the_last_days(sim, tmp_path, is_d
     assert sim.run(1)["θ"][0] == 3
 
 
+def test_a_new_file_is_not_dropped_for_one_that_its_path_once_had(sim, tmp_path):
+    path = tmp_path / "today.csv"
+    for value in 1.0, 2.0:
+        sim.ingest(written(path, pd.DataFrame({"x": [0], "v": [value]})), if_equal="new")
+    written(path, pd.DataFrame({"x": [0], "v": [1.0]}))
+    refused(sim, path, "another name", if_equal="new")
+    sim.ingest(path.rename(tmp_path / "friday.csv"), if_equal="new")
+    assert sim.run(1)["θ"][0] == 4
+
+
 def test_an_answer_for_a_moved_file_drops_no_equal_one(sim, tmp_path):
     sim.ingest(written(tmp_path / "in/monday/rain.csv").parents[2])
     (tmp_path / "in").rename(tmp_path / "may")

@@ -130,6 +130,11 @@ class FileIds:
         alike = set() if answer == "new" or self._repeated(file) else self._with_rows(file)
         with INDEXING:
             if name := self._repeated(file):
+                if answer == "new" and [name, *stored.from_path(source).values()][-1] != name:
+                    raise ConflictError(
+                        f"{file.path} has had these bytes before, as {name}, and others since. "
+                        'To count it again, give it another name, and answer "new" for that.'
+                    )
                 return Choice(name, name not in stored.leading or bool(stored.leading[name][1].key))
             key = mixed(digest, source) if digest in stored.keys else digest
             marks = {"key": key, "source": source}
