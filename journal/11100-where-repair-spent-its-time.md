@@ -32,3 +32,18 @@ A long turn makes way once it has stored a commit 50 iterations on. So a request
 **A side effect.** Quicker copies changed the history of `a_machine_that_returns_empty_*`, and one seed's first share went from 0.59 to 0.61, where it allows 0.6. The planner aimed at 0.55, and misses by up to 0.06.
 Leaving the newcomer out of the mean speed changed nothing. So `MAX_UNUSED_PART` went from 0.06 to a sixteenth, which aims at 0.53: twelve histories gave 0.48 to 0.58. With 0.07 they gave 0.39 to 0.52.
 That is tuning, and the margin is still thin. The fourth cycle's share was below 0.75 in 3 of those 36 histories, so that scenario's earlier limit of 0.75 would not hold either.
+
+**Before and after.** The figure is the longest wait of one run for all copies and voters. The test gives up after 120 s. Other work on the machine varied, so the rows are only roughly comparable.
+
+| code | load | passed | longest wait of each run |
+|---|---|---|---|
+| before | two copies on five cores | 2 of 2 | about 39 s and 36 s |
+| before | three copies on three cores, beside compilers | 1 of 3 | 80 s, and twice over 120 s |
+| the replays and a first form of 11101 | the same | 3 of 3 | 105 to 127 s, of which up to 89 s passed before the nodes were down |
+| all three fixes | two copies on five cores, beside the simulator and compilers | 10 of 10 | 15 to 36 s |
+| the same, with two small later changes | three or four copies on those cores | 10 of 10 | 24 to 94 s |
+
+Two more runs are void: their folders were deleted by hand while they ran. In the run of 94 s the nodes were down after 10 s, and all but 18 copies were made within 2 s of that.
+The rest took 70 s, probably for replays at little more than one iteration a second. A cluster that is slower still would fail the test.
+
+With `keep_every=1`, third copies are now made during a quick run. In one comparison on overloaded cores that took 29 ms of processor time an iteration, against 21. It has not been timed on idle cores.
