@@ -51,6 +51,7 @@ nav:
       - Promises: docs/promises.md
       - Voters and quorums: docs/consensus.md
       - Known issues: docs/known-issues.md
+      - Open bugs with no test: docs/untested-issues.md
       - Performance: docs/performance.md
       - The benchmark: bench/README.md
   - API:

@@ -277,6 +277,8 @@ These decisions explain today's design.
 - [329](329-what-the-sweeps-found.md) What the sweeps found after the voters changed
 - [430](430-audit-on-separate-machines.md) The audit on separate machines, and of the features of 0.2
 - [500](500-an-audit-of-the-release.md) An outside audit of 0.2.0, where its newest features meet
+- [11501](11501-phases-for-moves-cancels-and-verdicts.md) Phases of the simulator for moves, cancels and verdicts
+- [11502](11502-outside-tests-of-0-3-0-and-of-the-first-fixes.md) Outside tests of 0.3.0, and of the first fixes
 
 ## Measuring
 
