@@ -111,3 +111,18 @@ def test_variables_of_every_kind_are_read_back(tmp_path):
     files.write(state.assign(Q=state["T"] * 0 + np.pi))
     with netCDF4.Dataset(files.paths[1]) as file:
         np.testing.assert_allclose(file["Q"][:], np.pi, rtol=1e-3)
+
+
+@pytest.mark.parametrize("format", ["NETCDF4", "NETCDF4_CLASSIC"])
+def test_a_variable_that_was_never_written_or_filled_is_no_damage(format, tmp_path):
+    files, state = ensemble(tmp_path, format)
+    for path in files.paths:
+        with netCDF4.Dataset(path, "r+") as file:
+            plane = file["T"].dimensions[-2:]
+            file.createVariable("crs", "i4", fill_value=False)
+            file.createVariable("unused", "i4", plane, fill_value=False)
+            file.createVariable("part", "i4", plane, fill_value=False, chunksizes=(1, 24))[0] = 7
+    files.write(state)
+    with netCDF4.Dataset(files.paths[1]) as file:
+        assert np.array_equal(file["T"][0], state["T"].isel(member=1))
+        assert (file["part"][0] == 7).all()

@@ -94,3 +94,31 @@ def test_wrfs_members_must_have_about_the_simulations_heights(cluster, name, tmp
     with pytest.raises(InvalidError, match="over a level from"):
         cluster.open(name).assign(paths, id="moved")
     sim.assign(MemberFiles(paths, grid=sim.grid), id="moved")
+
+
+@pytest.mark.parametrize("levels", [{}, {"levels": [1000, 700, 500], "vertical": {"units": "hPa"}}])
+def test_a_thickness_or_a_reference_in_pascals_is_not_the_pressure_of_levels(levels):
+    grid = Grid.around(35, -97, shape=(3, 2, 2), spacing=1000).replace(**levels)
+    values = xr.DataArray(np.arange(12.0).reshape(3, 2, 2), dims=("lev", "y", "x"))
+    values.coords["dp"] = "lev", [5.0, 20, 50], {"units": "hPa"}
+    values.coords["P0"] = (), 1e5, {"units": "Pa"}
+    for it in values, values[0]:
+        assert (stratus.reference(MODEL, {"t": it}, grid=grid).t.values == it.values).all()
+
+
+@pytest.mark.parametrize("as_coordinate", [False, True])
+def test_an_unused_height_makes_no_dimension_the_levels(as_coordinate):
+    def started(declared, dims, values, **coordinates):
+        height = dims[-3:], np.ones(values.shape[-3:]), {"units": "m"}
+        state = xr.Dataset({"t": (dims, values), "height": height}, coordinates)
+        state = state.set_coords("height") if as_coordinate else state
+        grid = Grid(values.shape[:-3] + values.shape[-2:])
+        return stratus.reference(keeping({"t": declared}), state, grid=grid, until=0).t
+
+    values = np.arange(48.0).reshape(2, 2, 3, 4)
+    for dim in "ens", "number":
+        found = started(("f8", 2), (dim, "y", "x"), values[0])
+        assert np.array_equal(found.transpose("member", ...), values[0])
+        found = started(("f8", 2), ("k", dim, "y", "x"), values)
+        assert np.array_equal(found.transpose("z", "member", ...), values)
+    assert np.array_equal(started("f8", ("step", "y", "x"), values[0, :1], step=[0]), values[0, 0])

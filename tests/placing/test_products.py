@@ -6,7 +6,7 @@ import xarray as xr
 
 import stratus
 from http_api.client import Client
-from placing.test_every_entry import keeping
+from placing.test_every_entry import DOMAINS, keeping, truth
 from stratus import Grid, InvalidError, field, products
 from stratus.client.deriving import Derivation
 
@@ -83,3 +83,12 @@ def test_a_dataarray_on_the_left_is_refused_with_a_form_that_works():
         with pytest.raises(InvalidError, match=r"np\.subtract"):
             array - dbz
         assert not products.derive(state, p=np.subtract(array, dbz)).p[0].any()
+
+
+@pytest.mark.parametrize("domain", DOMAINS)
+def test_an_operand_may_be_a_profile_or_a_section(domain):
+    state = stratus.reference(MODEL, {"dbz": truth(domain)}, grid=DOMAINS[domain], until=0)
+    across = state.dbz.dims[1:]
+    for at in dict.fromkeys(across, 1), {across[0]: 1}, {across[-1]: 1}:
+        part = state.dbz.isel(at)
+        assert np.array_equal(products.derive(state, p=dbz - part).p, state.dbz - part)

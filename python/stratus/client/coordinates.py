@@ -14,6 +14,10 @@ from stratus.units import conversion, in_units, split_units
 
 _HEIGHTS = {"z", "height", "altitude", "alt"}
 _PRESSURES = {"plev", "pressure", "air_pressure", "isobaricinhpa", "pressure_level"}
+#: What else the pressure of levels is called, where its units say that it is one.
+_PRESSURE_NAME = re.compile(
+    r"p|prs|pres(s|sure)?s?|p_?(full|half|mid)|(p_?)?(lev|level|lvl)s?|isobaric.*"
+)
 LATITUDES = {"lat", "latitude", "xlat"} | {
     f"degree{s}{end}" for s in ("", "s") for end in ("_north", "_n", "n")
 }
@@ -45,44 +49,56 @@ DIRECTION_KEY = "stratus_direction"
 
 def with_places(fields: Mapping[str, Any], source: Any) -> dict[str, Any]:
     """The fields, with their Dataset's other variables as coordinates if those are places."""
-    others = {k: it for k, it in getattr(source, "data_vars", {}).items() if k not in fields}
     places = {
         name: it.variable
-        for name, it in others.items()
+        for name, it in _unused(source, fields).items()
         if (axes_named(it) if it.ndim == 1 else labels_of(it) & (LATITUDES | LONGITUDES))
     }
-    places |= _columns(others)
 
     def labelled(field: Any) -> Any:
-        own = _columns(field.coords) | places
-        own = {k: it for k, it in own.items() if {*it.dims} <= {*field.dims}}
+        own = {k: it for k, it in places.items() if {*it.dims} <= {*field.dims}}
         return field.assign_coords(own) if own else field
 
     return {k: labelled(it) if hasattr(it, "coords") else it for k, it in fields.items()}
 
 
-def _columns(variables: Mapping[Any, Any]) -> dict[Any, Any]:
-    """One column of each variable that has every cell's altitude or pressure."""
+def _unused(source: Any, fields: Collection[str]) -> dict[Any, Any]:
+    return {k: it for k, it in getattr(source, "data_vars", {}).items() if k not in fields}
+
+
+def columns_along(level: Any, variables: Mapping[Any, Any]) -> dict[Any, Any]:
+    """One column, on z, of each variable that has every cell's altitude or pressure.
+
+    `level` is the dimension that is known to be z. Such a variable does not show which that is.
+    """
     found = {}
     for name, it in variables.items():
-        if it.ndim < (2 if "z" in it.dims else 3) or it.dtype.kind not in "iuf":
+        if it.ndim < 2 or level not in it.dims or it.dtype.kind not in "iuf":
             continue
         if altitudes.is_altitude(it) or it.attrs.get("standard_name") == "air_pressure":
-            level = next((dim for dim in it.dims if axis_of(it, dim) == "z"), None) or it.dims[-3]
-            if axis_of(it, level) in ("z", None) and not NO_AXIS.fullmatch(str(level)):
-                column = it.variable.isel({dim: 0 for dim in it.dims if dim != level}).compute()
-                column.attrs = it.attrs | {COLUMN_KEY: 1, "axis": "Z"}
-                found[name] = column
+            column = it.variable.isel({dim: 0 for dim in it.dims if dim != level}).values
+            labels = {"original_name": name} | it.attrs | {COLUMN_KEY: 1, "axis": "Z"}
+            found[f"column of {name}" if name in AXES else name] = "z", column, labels
     return found
 
 
-def with_grid_axes(fields: Mapping[str, Any]) -> dict[str, Any]:
-    """The fields, with the dimensions of each DataArray identified and renamed z, y and x."""
+def with_grid_axes(fields: Mapping[str, Any], source: Any, used: Collection[str]) -> dict[str, Any]:
+    """The fields, with the dimensions of each DataArray identified and renamed z, y and x.
+
+    One with levels gets the `columns_along` them, also of its Dataset's variables but those `used`.
+    """
     known: dict[Any, str] = {}
-    return {
-        name: _renamed(name, value, known) if hasattr(value, "coords") else value
-        for name, value in fields.items()
-    }
+    shared = functools.cache(lambda level: columns_along(level, _unused(source, used)))
+
+    def labelled(name: str, field: Any) -> Any:
+        renamed = _renamed(name, field, known)
+        if "z" not in renamed.dims:
+            return renamed
+        level = next(dim for dim in field.dims if known.get(dim) == "z")
+        columns = columns_along(level, field.coords) | shared(level)
+        return renamed.assign_coords(columns) if columns else renamed
+
+    return {k: labelled(k, it) if hasattr(it, "coords") else it for k, it in fields.items()}
 
 
 def by_auxiliaries(field: Any, vertical: bool, geographic: bool) -> Any:
@@ -116,6 +132,13 @@ def is_pressure(label: Any) -> bool:
     """Whether a label's units are those of a pressure, or else its names."""
     units = split_units(label)[1]
     return bool(conversion(units, "Pa") if units else labels_of(label) & _PRESSURES)
+
+
+def names_levels(label: Any) -> bool:
+    """Whether a label says where levels are. Units do not: a layer's thickness is in Pa too."""
+    names = labels_of(label) | {str(label.attrs.get("long_name", "")).lower()}
+    is_named = is_pressure(label) and any(map(_PRESSURE_NAME.fullmatch, names))
+    return is_named or axes_named(label) == ["z"]
 
 
 def in_metres(field: Any, crs: Any) -> Any:

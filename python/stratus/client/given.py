@@ -58,7 +58,7 @@ class Given(NamedTuple):
                 split |= zip(vectors.member_names(name, declared), parts, strict=True)
             else:
                 split[name] = field
-        split = coordinates.with_grid_axes(split)
+        split = coordinates.with_grid_axes(split, source, whole)
         split = {name: altitudes.above_sea_level(field, source) for name, field in split.items()}
         return cls(model, whole, split, fills)
 

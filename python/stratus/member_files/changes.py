@@ -70,10 +70,20 @@ class Changes:
         if not _are_equal(vars(own), attributes) or (old is not None and own.shape != old.shape):
             return False
         if name not in self._after:
-            return all(map(_are_same, _slabs(own), _slabs(old)))
+            # All of it is read in any case, which fails if the index of its chunks is damaged.
+            are_same = list(map(_are_same, _slabs(own), _slabs(old)))
+            return all(are_same) or _may_read_as_anything(old)
         if name in self._before and (old is None or _digest(_slabs(old)) != self._before[name]):
             return False
         return _digest(_slabs(own)) == self._after[name]
+
+
+def _may_read_as_anything(variable: Any) -> bool:
+    """Whether it is of NetCDF-4 and unfilled. Cells that nobody wrote then read as stale memory.
+
+    The library does not say which those are. But in this format it never moves a variable's data.
+    """
+    return variable.group().data_model.startswith("NETCDF4") and variable.get_fill_value() is None
 
 
 def _slabs(variable: Any) -> Iterator[np.ndarray]:

@@ -95,7 +95,8 @@ def placed(
             array = array if order == AS_IT_IS else array.isel(z=order)
         elif not is_flat:
             vertical.check_spread(name, array, side)
-    if domain.cells and {"latitude", "clat", "latCell"} & array.coords.keys():
+    latitudes = {"latitude", "clat", "latCell"} & array.coords.keys()
+    if domain.cells and any(array[it].ndim for it in latitudes):
         with opened(array.coords.to_dataset(), f"Field `{name}`") as contents:
             domain.cells.check(contents)
     if domain.grid:

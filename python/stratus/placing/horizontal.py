@@ -32,6 +32,8 @@ _ROUNDING = 1e-6
 def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice] | None, crs: Any) -> Any:
     """Reorders a DataArray along y and x to match a box. Its coordinates must be the box's."""
     box = box or [slice(0, length) for length in grid.shape]
+    # A profile or a section holds for every row or column, whichever it was taken from.
+    field = field.drop_vars([it for it in "yx" if has_axis(field, it) and it not in field.dims])
     field = by_auxiliaries(field, False, grid.units["x"] == "degrees_east")
     field = in_metres(field, crs or grid.crs)
     centres = {a: c[side] for (a, c), side in zip(grid.coordinates().items(), box, strict=True)}

@@ -17,6 +17,7 @@ from stratus.client.coordinates import (
     is_pressure,
     labels_of,
     listed,
+    names_levels,
     points_down,
 )
 from stratus.errors import InvalidError
@@ -119,7 +120,7 @@ class Vertical:
         others = [
             it
             for key, it in array.coords.items()
-            if it.dims == ("z",) and key != "z" and (axes_named(it) == ["z"] or is_pressure(it))
+            if it.dims == ("z",) and key != "z" and (names_levels(it) or self._has(it, side))
         ]
         if self.values is None:
             return AS_IT_IS
@@ -138,7 +139,7 @@ class Vertical:
         for key, it in array.coords.items() if array.ndim else ():
             if it.ndim or str(key).startswith(("origin_", "radar_")):
                 continue
-            if axes_named(it) != ["z"] and not (is_pressure(it) and self._kind == "pressure"):
+            if axes_named(it) != ["z"] and not (names_levels(it) and self._kind == "pressure"):
                 continue
             # cfgrib gives the level 0 to a field that has none.
             is_numbered = _kind(it) == "number" and it.values != 0
@@ -173,6 +174,16 @@ class Vertical:
         return (
             COLUMN_KEY not in label.attrs and own != "number" and (kind == own or is_plain_length)
         )
+
+    def _has(self, label: Any, side: slice) -> bool:
+        """Whether a label, whatever its name, has the very pressures of the levels `side`."""
+        if not (is_pressure(label) and self._is_like(label)):
+            return False
+        try:
+            self._order_of_values("", label, side)
+        except InvalidError:
+            return False
+        return True
 
     def _order_of_any(self, name: str, labels: Sequence[Any], side: slice) -> slice:
         try:

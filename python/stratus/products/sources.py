@@ -11,7 +11,7 @@ import xarray as xr
 
 from stratus.cached import cached_property
 from stratus.client import grid_mappings
-from stratus.client.coordinates import axis_of, has_own_grid, points_down, with_places
+from stratus.client.coordinates import axis_of, columns_along, has_own_grid, points_down
 from stratus.client.described_grid import described_grid
 from stratus.errors import InvalidError
 from stratus.grid import AXES, heights_digest
@@ -162,7 +162,7 @@ class Source:
 
     def _placed_on(self, domain: Domain, values: xr.DataArray, crs: Any) -> xr.DataArray:
         """Some of the levels are compared later, with what they are combined with."""
-        (values,) = with_places({"operand": values}, None).values()
+        values = values.assign_coords(columns_along("z", values.coords))
         if values.sizes.get("z", self.shape[Z]) != self.shape[Z]:
             if domain.vertical and "z" in values.coords:
                 domain.vertical.check_meaning("operand", values["z"])
