@@ -83,7 +83,10 @@ def _may_read_as_anything(variable: Any) -> bool:
 
     The library does not say which those are. But in this format it never moves a variable's data.
     """
-    return variable.group().data_model.startswith("NETCDF4") and variable.get_fill_value() is None
+    if not variable.group().data_model.startswith("NETCDF4"):
+        return False
+    # Text and types of the user's own have no fill value to ask for.
+    return isinstance(variable.datatype, np.dtype) and variable.get_fill_value() is None
 
 
 def _slabs(variable: Any) -> Iterator[np.ndarray]:
