@@ -767,6 +767,9 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11210](11210-a-wide-row-took-minutes-to-send.md) A wide row took minutes to send
 - [11309](11309-a-product-knew-its-grid-only-by-its-lengths.md) A product knew its grid only by its lengths
 - [11311](11311-a-products-type-depended-on-the-data-and-a-dataarray-on-the-left-raise.md) A product's type depended on the data, and a DataArray on the left raised a bare error
+- [11320](11320-a-layers-thickness-turned-a-field-upside-down.md) A layer's thickness in pascals turned a field upside down
+- [11321](11321-an-unused-height-made-members-into-levels.md) An unused height made the members' dimension the levels
+- [11322](11322-a-profile-as-an-operand-raised.md) A profile or a section as a product's operand raised `IndexError`
 - [11510](11510-a-list-of-tags-was-read-as-times.md) A list of tags was read as a list of times
 - [11511](11511-an-index-before-an-axis-gave-another-cell.md) An index before the start of an axis gave another cell
 - [11515](11515-the-reference-assigned-every-member.md) The reference assigned every member in place of one
@@ -871,6 +874,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11312](11312-on-a-mesh-a-wind-near-a-pole-was-predicted-wrongly.md) On a mesh, a wind near a pole was predicted wrongly
 - [11313](11313-on-a-mesh-a-row-that-reached-no-cell-counted-as-assimilated.md) On a mesh, a row that reached no cell counted as assimilated
 - [11314](11314-a-row-beside-a-narrow-bay-was-off-the-mesh.md) A row beside a narrow bay was off the mesh
+- [11323](11323-an-unwritten-variable-stopped-every-write.md) An unwritten variable stopped every write of member files
 
 ## The archive
 
