@@ -102,10 +102,7 @@ class Member:
                 sequences.add(event.got["sequence"])
 
     def only_cancels_move_batches(self) -> None:
-        """Gives each batch its last first iteration, which is at most the next after any cancel.
-
-        A cancel that got no response may move a batch too, to any iteration that was then next.
-        """
+        """Gives each batch its last first iteration, which is at most the next after any cancel."""
         named = defaultdict(list)
         for event in self.answered("observe", "history"):
             for ack in event.got.get("batches", [event.got]):
@@ -121,13 +118,25 @@ class Member:
             acknowledged = max(firsts)
             first = min([*firsts, *(it.got["committed"] + 1 for it in after)])
             for event, given in named[id]:
-                may_have_moved = any(it.start_s < event.end_s for it in cancels)
+                earlier = (it for it in cancels if it.start_s < event.end_s)
                 fair = given == acknowledged or (
-                    may_have_moved and given == first > self.committed.by(start_s)
+                    given == first and any(self.may_move(it, start_s, first) for it in earlier)
                 )
                 why = f"{id} was acknowledged for {acknowledged}, and is in {given}"
                 self.require(Promise.ONCE, fair, event, why, "P19 P22")
             self.batches[id] = replace(taken, ack=taken.ack | {"first_iteration": first})
+
+    def may_move(self, cancel: Event, sent_s: float, first: int) -> bool:
+        """Whether `first` can have been next when a cancel met the batch that was sent at `sent_s`.
+
+        A response names the commit, unless a late request to run has added more since the cancel.
+        """
+        is_ahead = first > self.committed.by(max(cancel.start_s, sent_s))
+        if not cancel.ok:
+            return is_ahead
+        if all(run.ok for run in self.of("run") if run.start_s < cancel.end_s):
+            return bool(first == cancel.got["committed"] + 1)
+        return is_ahead and first <= cancel.got["committed"] + 1
 
     def histories_list_the_batches(self) -> None:
         for event in self.answered("history"):

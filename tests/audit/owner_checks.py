@@ -7,7 +7,7 @@ from typing import Any
 
 from . import counting, owners, workload
 from .record import Event
-from .verdict import Judge, Promise
+from .verdict import Highest, Judge, Promise
 
 # By docs/http.md, only these responses are sure to end a call.
 FINAL = (200, 409, 422, 507)
@@ -164,20 +164,50 @@ def names_are_kept_apart(judge: Judge, events: list[Event]) -> None:
         judge.require(Promise.GONE, not event.ok, event, "a late copy made it again", "P35 P39")
 
 
+def may_have_moved(events: list[Event], ack: Event, history: Event, first: int) -> bool:
+    """Whether a cancel between the batch and the history explains that it begins in `first`.
+
+    A cancel that was given up may take effect at any commit, until a later call has ended.
+    """
+    calls = [call for call in only(events, "call") if call.end_s < history.end_s]
+    described = (it for it in only(events, "describe") if it.ok)
+    committed = Highest((it.end_s, it.got["committed"] or 0) for it in described)
+
+    def explains(cancel: Event) -> bool:
+        ended = (it for it in calls if it.sent["status"] in FINAL and it.end_s >= cancel.end_s)
+        if min((it.end_s for it in ended), default=math.inf) < ack.start_s:
+            return False
+        if cancel.sent["status"] not in FINAL:
+            return first > committed.by(max(cancel.end_s, ack.start_s))
+        return cancel.sent["status"] == 200 and first - 1 == cancel.sent["answer"]["committed"]
+
+    cancels = (call for call in calls if call.sent["change"] == "cancel")
+    return first < ack.got["first_iteration"] and any(map(explains, cancels))
+
+
+def placed_batches(judge: Judge, events: list[Event]) -> list[tuple[int, int]]:
+    """The last first iteration and the id of each batch, in order. A cancel may move each once."""
+    acks = {ack.got["sequence"]: ack for ack in only(events, "observe") if ack.ok}
+    placed = {n: (ack.got["first_iteration"], int(ack.got["id"])) for n, ack in acks.items()}
+    for history in (history for history in only(events, "history") if history.ok):
+        for batch in history.got["batches"]:
+            n, first = batch["sequence"], batch["first_iteration"]
+            earlier, id = placed.setdefault(n, (first, int(batch["id"])))
+            same = id == int(batch["id"])
+            judge.require(Promise.ONCE, same, history, f"{n} has another id", "P19")
+            is_unmoved = n in acks and earlier == acks[n].got["first_iteration"]
+            fair = first == earlier or (
+                is_unmoved and may_have_moved(events, acks[n], history, first)
+            )
+            judge.require(Promise.ONCE, fair, history, f"{n} moved to {first}", "P19 P22")
+            placed[n] = first, id
+    return [placed[n] for n in sorted(placed)]
+
+
 def bits_are_the_reference(judge: Judge, events: list[Event]) -> None:
     if not (reads := [read for read in only(events, "read") if read.ok]):
         return
-    acks = {ack.got["sequence"]: ack.got for ack in only(events, "observe") if ack.ok}
-    # Only a cancel moves a batch, and the last history follows every cancel.
-    is_cancelled = any(it.sent.get("change") == "cancel" for it in events)
-    for history in (history for history in only(events, "history") if history.ok):
-        listed = {batch["sequence"]: batch for batch in history.got["batches"]}
-        for sequence in listed.keys() & acks.keys():
-            first, earlier = (it[sequence]["first_iteration"] for it in (listed, acks))
-            fair = first == earlier or (first < earlier and is_cancelled)
-            judge.require(Promise.ONCE, fair, history, f"{sequence} moved to {first}", "P19 P22")
-        acks |= listed
-    batches = [(acks[n]["first_iteration"], int(acks[n]["id"])) for n in sorted(acks)]
+    batches = placed_batches(judge, events)
     seed, until = only(events, "load")[0].sent["seed"], max(e.sent["iteration"] for e in reads)
     right = [
         workload.fingerprint(state.tobytes()) for state in counting.states(seed, batches, until)
