@@ -527,3 +527,4 @@ These decisions explain today's design.
 - [11600](11600-a-repeat-has-the-same-path-and-bytes.md) A repeat has the same path and the same bytes
 - [11100](11100-where-repair-spent-its-time.md) Where repair spent its time on saturated processors
 - [11104](11104-three-failures-whose-output-was-lost.md) Three failures whose output was lost
+- [11800](11800-a-second-reading-of-changed-tests.md) A second reading of changed tests
