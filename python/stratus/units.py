@@ -78,6 +78,13 @@ def conversion(units: str, wanted: str) -> float | None:
     return float(one) if zero == 0 and is_same_kind else None
 
 
+def contradict(own: Any, wanted: Any) -> bool:
+    """Whether both labels state units, and not the same."""
+    # MPAS writes its powers in braces, and WRF has a dash for no units.
+    units = [re.sub(r"[{}]|^-$", "", str(it or "").strip()) for it in (own, wanted)]
+    return all(units) and conversion(*units) != 1
+
+
 def affine_conversion(units: str, wanted: str) -> tuple[float, float] | None:
     """The factor and then the offset from `units` to `wanted`, if they measure the same."""
     try:

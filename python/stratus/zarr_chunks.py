@@ -75,7 +75,10 @@ def require_chunks(name: str, values: Any, source: Any = None, among: Any = True
         among: Which of the values count as measured.
     """
     encoding = values.encoding if is_labelled(values) else {}
-    if not (is_zarr_array(values) or "compressors" in encoding) or values.dtype.kind not in "iufb":
+    if not (is_zarr_array(values) or "compressors" in encoding):
+        return
+    is_time = values.dtype.kind in "Mm" and "units" in encoding
+    if values.dtype.kind not in "iufb" and not is_time:
         return
     array = next(arrays_behind([getattr(values, "variable", values)]), None)
     array = _opened(source, name) if array is None else array
@@ -87,7 +90,13 @@ def require_chunks(name: str, values: Any, source: Any = None, among: Any = True
         return
     if array is not None and not lacks_chunks(array):
         return
-    is_fill = np.asarray((stored_numbers(values) == fill) & among)
+    if is_time:
+        is_fill = np.asarray(values) == _as_time(fill, encoding)
+        if fill == 0 and _lacks_only_the_start(array, is_fill, encoding):
+            return
+    else:
+        is_fill = stored_numbers(values) == fill
+    is_fill = np.asarray(is_fill & among)
     if array is None and len(chunks := encoding.get("chunks") or ()) == is_fill.ndim:
         for axis, side in enumerate(chunks):
             is_fill = np.logical_and.reduceat(is_fill, range(0, is_fill.shape[axis], side), axis)
@@ -97,6 +106,30 @@ def require_chunks(name: str, values: Any, source: Any = None, among: Any = True
             "that store may be incomplete or damaged. If these values are real, open it with "
             "xarray, and call `.drop_encoding()` on each Dataset."
         )
+
+
+def _as_time(number: Any, encoding: dict[Any, Any]) -> Any:
+    """The date or duration that xarray makes of a stored number."""
+    import xarray as xr
+
+    labels = {key: encoding[key] for key in ("units", "calendar", *PACKING[:2]) if key in encoding}
+    coded = xr.Dataset({"time": ((), number, labels)})
+    return xr.decode_cf(coded, decode_timedelta=True)["time"].values
+
+
+def _lacks_only_the_start(array: Any, is_fill: np.ndarray, encoding: dict[Any, Any]) -> bool:
+    """Whether the times are as xarray stores a single time, or a first one in its own chunk.
+
+    It counts from the first time, in days if no other is finer, and Zarr omits a chunk of zeros.
+    """
+    is_alone = math.prod(encoding.get("chunks") or ()) == 1
+    is_in_days = str(encoding["units"]).startswith("days")
+    if array is None:
+        return bool((is_in_days and is_fill.all()) or (is_alone and not is_fill.ravel()[1:].any()))
+    stored = array.nchunks_initialized
+    return (is_in_days and not stored) or (
+        is_alone and stored == array.nchunks - 1 and array[(0,) * array.ndim] == 0
+    )
 
 
 def stored_numbers(values: Any) -> np.ndarray:

@@ -297,3 +297,46 @@ def test_a_level_is_in_the_units_that_the_title_gives_it(tmp_path):
 def test_the_usual_spellings_of_degrees_are_taken(read):
     content = HEADER + "-,UTC,dd,(°E),Avg,count\n" + FIRST + SECOND
     assert read(content, skip_after_header=1) == ROWS
+
+
+@pytest.mark.parametrize(
+    ("title", "header", "units"),
+    [
+        ("# latitude(deg) longitude(deg) height(m) t(degC)", "t", "degC"),
+        ("# t = temperature at two meters", "t", "degC"),
+        ("# t height (m)", "t", "degC"),
+        ("", "t (C)", "degC"),
+        ("", "t (F)", "degF"),
+        ("", "t (min)", "degC"),
+        ("", "t (2-m)", "degC"),
+        ("", "t (hpa)", "hPa"),
+        ("", "t (KT)", "knot"),
+        ("", "t (ms-1)", "m/s"),
+    ],
+)
+def test_words_are_not_taken_for_units_that_a_column_lacks(title, header, units, tmp_path):
+    (path := tmp_path / "a.csv").write_text(
+        f"{title}\nlatitude,longitude,height,{header}\n31,1,0,7"
+    )
+    assert placed(stratus.Csv(path, columns={"t": header}), units=units)["t"] == [7]
+
+
+def test_a_column_that_a_title_names_in_passing_does_not_take_the_units(tmp_path):
+    (path := tmp_path / "a.csv").write_text("# height of site in FT\nsite,y,x,height,t\nA,1,1,9,7")
+    with pytest.raises(stratus.InvalidError, match="`height` is in ft"):
+        placed(path)
+
+
+@pytest.mark.parametrize(
+    ("header", "height"),
+    [
+        ("alt (ft MSL)", 3000),
+        ("alt_ft_msl", 3000),
+        ("Altitude [feet AMSL]", 3000),
+        ("ALT_FT", 3000),
+        ("alt (100 ft MSL)", 30),
+    ],
+)
+def test_feet_count_wherever_a_heights_header_has_them(header, height, tmp_path):
+    (path := tmp_path / "a.csv").write_text(f"y,x,{header},t\n1,1,{height},280\n")
+    assert placed(stratus.Csv(path, columns={"height": header}))["z"] == [pytest.approx(0.9144)]

@@ -64,3 +64,27 @@ def test_a_radar_volume_that_has_lost_a_chunk_is_refused(tmp_path):
     for source in tmp_path, xr.open_datatree(tmp_path, engine="zarr"):
         with pytest.raises(stratus.InvalidError, match="`DBZ` holds 0, the fill value"):
             stratus.radar.read(source, radar_files.GRID)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("start", [np.datetime64("2026-05-01", "ns"), np.timedelta64(0, "ns")])
+@pytest.mark.parametrize(
+    ("hours", "chunk", "lost"),
+    [
+        ([0, 1, 2, 3], 2, 0),
+        ([0, 1, 2, 3], 2, 1),
+        ([0, 1, 2, 3], 4, 0),
+        ([0, 1, 2, 3], 1, 2),
+        ([0, 0, 0, 0], 2, None),
+    ],
+)
+def test_a_lost_chunk_of_times_is_not_the_first_time(hours, chunk, lost, start, version, tmp_path):
+    times = start + np.array(hours, "m8[h]")
+    table = xr.Dataset({name: ("row", [1.0] * 4) for name in "zyx"} | {"t": ("row", times)})
+    table.to_zarr(tmp_path, zarr_format=version, encoding={"t": {"chunks": (chunk,)}})
+    assert rows(xr.open_zarr(tmp_path)) == rows(table)
+    if lost is not None:
+        (tmp_path / (f"t/c/{lost}" if version == 3 else f"t/{lost}")).unlink()
+        for opened in xr.open_zarr(tmp_path), xr.open_zarr(tmp_path).load():
+            with pytest.raises(stratus.InvalidError, match="`t` holds 0, the fill value"):
+                rows(opened)

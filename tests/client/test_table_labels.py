@@ -164,3 +164,16 @@ def test_a_wide_tables_names_are_not_listed_again_for_each_column():
     type(spy).column_names = names = mock.PropertyMock(return_value=table.column_names)
     assert packed(model, stratus.Grid((2,)), 0, spy, "raise")["t"].sum() == 100
     assert names.call_count < 10
+
+
+@pytest.mark.parametrize("whole", [COUNTED, INDEXED])
+@pytest.mark.parametrize("part", [{"obs": [0, 4]}, {"obs": [0, 4], "station": [0]}])
+def test_a_part_of_a_ragged_dataset_is_taken_if_each_reading_has_its_place(whole, part):
+    own = {"latitude": ("obs", [30.0, 30, 31, 31, 32]), "longitude": ("obs", [1.0] * 5)}
+    found = rows(whole.assign_coords(own, station=["a", "b"]).isel(part))
+    assert found == {"z": [0, 0], "y": [0, 2], "x": [1, 1], "t": [1, 16]}
+
+
+@pytest.mark.parametrize("units", ["m s^{-1}", "-"])
+def test_a_column_may_spell_its_units_as_a_state_may(labelled, units):
+    assert rows(labelled("t", 7.0, units=units), units="m/s")["t"] == [7]

@@ -11,7 +11,7 @@ from stratus.client import altitudes, coordinates
 from stratus.decoding import decoded, is_labelled, without_stale_range
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
-from stratus.units import conversion, split_units
+from stratus.units import contradict, conversion, split_units
 from stratus.zarr_chunks import is_zarr_array
 
 #: The attributes of CF that are heeded. An Arrow field may have them in its metadata.
@@ -121,7 +121,7 @@ def check_like_fields(table: Any, fields: Mapping[str, Mapping[str, Any]]) -> No
     for name in fields.keys() & names:
         labels, wanted = labels_of(table[name]), fields[name].get("units")
         own = _SECONDS if _is_date(labels) else labels.get("units", "").strip()
-        if own and wanted and conversion(own, str(wanted)) != 1:
+        if contradict(own, wanted):
             raise InvalidError(
                 f"Column `{name}` is in {own}, but the state's `{name}` is in {wanted}. Convert "
                 "it. If the model expects that difference, drop the column's `units`."

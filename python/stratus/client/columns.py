@@ -302,7 +302,7 @@ def flattened(
     places = {*PLACE, *VERTICAL, *degree_columns(dataset.variables, grid).values()}
     for name in {*measured, *places} & dataset.variables.keys():
         require_chunks(name, dataset.variables[name], source)
-    dataset = ragged.expanded(dataset, measured)
+    dataset = ragged.expanded(dataset, measured, places)
     for name, size in vectors.items():
         if name in dataset.variables:
             dataset = dataset.drop_vars(name).assign(members.columns(name, dataset[name], size))

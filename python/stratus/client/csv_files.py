@@ -87,7 +87,7 @@ class _Reader:
         header, *others = self._layout.cells_of(name)
         labels = csv_labels.in_cells(name, header, others)
         if "units" not in labels and (
-            units := csv_labels.in_title(header, name, self._layout.title)
+            units := csv_labels.in_title(header, name, self._layout.title, self._layout.spellings)
         ):
             if name == "height" and conversion(units, "m") != 1:
                 raise InvalidError(

@@ -1,16 +1,30 @@
 """Reads what a CSV file says outside its rows: units, and a time zone."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from stratus.units import conversion, is_units
 
 #: The units that are recognised among other words. After a number, they belong to that number.
 _WORDS = re.compile(
-    r"(?<![\w/°])(?<!\d )(?:(?i:f(?:ee|oo)?t|km/h|km|(?:kilo)?met(?:er|re)s?|celsius|fahrenheit"
+    r"(?<![\w/°])(?<!\d[ -])(?i:(?<!\bone[ -])(?<!\btwo[ -])(?<!\bten[ -]))"
+    r"(?:(?i:f(?:ee|oo)?t|km/h|km|(?:kilo)?met(?:er|re)s?|celsius|fahrenheit"
     r"|kelvin|[hk]pa|mb(?:ar)?|kts?|knots?|mph|m/s|(?:°|deg(?:rees?)? ?)[CFK]|radians?)|m|K|Pa)"
     r"(?![\w/])"
 )
+#: Heights may count in hundreds or thousands of feet.
+_MANY_FEET = re.compile(r"(?i)(?<![\d.])100+ ?f(?:ee)?t\b|\b[hk]ft\b")
+#: What people mean by spellings that UDUNITS does not know, or takes for coulombs and the like.
+_MEANINGS = {
+    r"(?i)(?:[°oº]|deg(?:rees?)?)? ?c|℃|cel": "degC",
+    r"(?i)(?:[°oº]|deg(?:rees?)?)? ?f|℉": "degF",
+    r"(?i)(?:°|deg(?:rees?)?) ?k": "K",
+    r"(?i)hpa": "hPa",
+    r"(?i)kpa": "kPa",
+    r"ms\^?-1": "m s-1",
+}
+#: In `height of the station in feet`, the column `station` is not what is spoken of.
+_IN_PASSING = re.compile(r"(?i)\b(of|at|above|over|for|from|per|by|in|the|each|an?)\s+$")
 _BRACKETED = re.compile(r"[(\[]([^()\[\]]+)[)\]]")
 #: A whole cell may also have these, which UDUNITS does not know.
 _OTHER_UNITS = re.compile(r"FL|[hk]ft|100 ?f(ee)?t|Cel|[oº] ?[CF]|[℃℉]")
@@ -40,13 +54,32 @@ def in_cells(name: str, header: str, others: Sequence[str]) -> dict[str, str]:
     bracketed = [it.strip() for cell in (*others, header) for it in _BRACKETED.findall(cell)]
     words = [it for cell in others for it in _WORDS.findall(cell)]
     words += [it[0] for it in _WORDS.finditer(header, 1) if it.end() == len(header)]
+    words += [it for text in bracketed for it in _WORDS.findall(text)]
     found = [*filter(_is_units, [*whole, *bracketed]), *words]
-    if name in ("latitude", "longitude"):
-        found = [it for it in found if conversion(it, "degrees") or _REVERSED.fullmatch(it)]
-    labels = {"units": found[0]} if found else {}
+    if name == "height":
+        found = [*_MANY_FEET.findall(" ".join([*others, header]).lower()), *found]
+        found += [it for it in _WORDS.findall(header) if conversion(_meaning(it), "m")]
+    units = _first_for(name, found)
+    labels = {"units": units} if units else {}
     if datum := _ABOVE_GROUND.search(" ".join([header, *others])):
         labels["long_name"] = datum[0]
     return labels
+
+
+def _first_for(name: str, found: Sequence[str]) -> str | None:
+    """The first of these units that the column can have."""
+    if name in ("latitude", "longitude"):
+        found = [it for it in found if conversion(it, "degrees") or _REVERSED.fullmatch(it)]
+    # Beside anything but a time, `min` is a minimum.
+    return next((_meaning(it) for it in found if name == "time" or it.lower() != "min"), None)
+
+
+def _meaning(text: str) -> str:
+    """Units as UDUNITS spells them."""
+    if meant := next((it for key, it in _MEANINGS.items() if re.fullmatch(key, text)), None):
+        return meant
+    has_capital = re.fullmatch(r"K|Pa|Celsius|Fahrenheit|Kelvin", text)
+    return text.lower() if _WORDS.fullmatch(text) and not has_capital else text
 
 
 def _is_units(text: str) -> bool:
@@ -56,19 +89,30 @@ def _is_units(text: str) -> bool:
     return not re.match(r"[-+.\d]|$", text) and (is_units(text) or bool(_WORDS.fullmatch(text)))
 
 
-def in_title(header: str, name: str, lines: Sequence[str]) -> str | None:
-    """The units that a line above the header gives to a column, in a phrase that names it."""
-    mention = re.compile(rf"(?i)(?<![\w/])({re.escape(header)}|{re.escape(name)})s?(?![\w/])")
+def _mention(names: Collection[str]) -> re.Pattern[str]:
+    return re.compile(rf"(?i)(?<![\w/])({'|'.join(map(re.escape, names)) or '(?!)'})s?(?![\w/])")
+
+
+def in_title(header: str, name: str, lines: Sequence[str], columns: Collection[str]) -> str | None:
+    """The units that a line above the header gives to a column, in a phrase that names it.
+
+    The phrase ends where it turns to another of the `columns`.
+    """
+    mention = _mention([header, name])
     phrases = [it for line in lines for it in re.split(r"[,;|\t]|\. | and ", line)]
     for phrase in phrases:
-        if (named := mention.search(phrase)) and (found := _WORDS.search(phrase, named.end())):
-            return found[0]
+        if (named := mention.search(phrase)) and _WORDS.search(phrase, named.end()):
+            others = [it for it in {*columns} - {header, name, ""} if not _WORDS.fullmatch(it)]
+            turns = _mention(others).finditer(phrase, named.end())
+            ends = (it.start() for it in turns if not _IN_PASSING.search(phrase, 0, it.start()))
+            words = _WORDS.findall(phrase, named.end(), next(ends, len(phrase)))
+            if found := _first_for(name, words):
+                return found
     if name == "height":
         # No other column is known to be a length.
         general = (it for it in phrases if re.search(r"(?i)\bunits?\b|\baltitudes?\b", it))
-        return next(
-            (it for text in general for it in _WORDS.findall(text) if conversion(it, "m")), None
-        )
+        stated = (_meaning(it) for text in general for it in _WORDS.findall(text))
+        return next((it for it in stated if conversion(it, "m")), None)
     return None
 
 

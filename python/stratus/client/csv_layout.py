@@ -62,6 +62,8 @@ class Layout:
                 raise InvalidError(f"{source.path} has no column {theirs!r}. It has {cells}.")
         #: The name of each column, in the simulation's spelling if it uses that column.
         self.names = self._named(cells)
+        #: The columns' names, both ours and the file's.
+        self.spellings = {*self.names, *(it.strip() for it in cells)}
         self._check_title(head[: header.above])
         near = map(self._cells, head[: header.above][-1:] + comments)
         wide = [it for it in near if len(it) == len(cells) and all(map(str.strip, it[1:]))]

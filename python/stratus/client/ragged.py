@@ -16,26 +16,50 @@ from stratus.zarr_chunks import require_chunks
 _COUNT, _INDEX, _GATHERED = "sample_dimension", "instance_dimension", "compress"
 
 
-def expanded(dataset: Any, used: Collection[str]) -> Any:
-    """The Dataset with the values of its station, profile or cell at each reading of `used`."""
+def expanded(dataset: Any, used: Collection[str], places: Collection[str]) -> Any:
+    """The Dataset with the values of its station, profile or cell at each reading of `used`.
+
+    A link that does not fit is ignored if neither those variables nor `places` depend on it.
+    """
     import xarray as xr
 
     while name := _next_link(dataset, used):
         link = dataset[name]
         require_chunks(name, link, dataset.encoding.get("source"))
         along = _readings(link)
-        owners = _by_counts(dataset, link) if _COUNT in link.attrs else _by_index(dataset, link)
-        is_owned = np.logical_and.reduce([it >= 0 for it in owners.values()])
-        # A writer may reserve room for readings that are still to come.
-        for other in used if not is_owned.all() else ():
-            if along in dataset[other].dims and _has_values(
-                dataset[other].isel({along: ~is_owned})
-            ):
-                raise _refusal(link, f"gives some values of `{other}` no place")
+        try:
+            owners, is_owned = _owners(dataset, link, used)
+        except InvalidError:
+            if _is_needed(dataset, link, {*used, *places} & dataset.variables.keys()):
+                raise
+            dataset = dataset.drop_vars(name)
+            continue
         dataset = dataset.drop_vars(name).isel({along: np.flatnonzero(is_owned)})
         picks = {dim: xr.Variable(along, it[is_owned]) for dim, it in owners.items()}
         dataset = dataset.isel(picks, missing_dims="ignore")
     return dataset
+
+
+def _owners(dataset: Any, link: Any, used: Collection[str]) -> tuple[dict[Any, np.ndarray], Any]:
+    """The readings' owners, and which readings have one."""
+    along = _readings(link)
+    owners = _by_counts(dataset, link) if _COUNT in link.attrs else _by_index(dataset, link)
+    is_owned = np.logical_and.reduce([it >= 0 for it in owners.values()])
+    # A writer may reserve room for readings that are still to come.
+    for other in used if not is_owned.all() else ():
+        if along in dataset[other].dims and _has_values(dataset[other].isel({along: ~is_owned})):
+            raise _refusal(link, f"gives some values of `{other}` no place")
+    return owners, is_owned
+
+
+def _is_needed(dataset: Any, link: Any, names: Collection[str]) -> bool:
+    """Whether one of these variables may belong to a station, and not to each reading."""
+    indexed = str(link.attrs.get(_INDEX) or link.attrs.get(_GATHERED)).split()
+    owners = link.dims if _COUNT in link.attrs else indexed
+    # Once a single station is selected, its values look like constants.
+    has_constants = bool(owners) and all(it in dataset.sizes for it in owners)
+    dims = (dataset[name].dims for name in names)
+    return not all(_readings(link) in it if it else has_constants for it in dims)
 
 
 def check_paired(columns: Mapping[str, Any], used: Collection[str]) -> None:

@@ -1,14 +1,13 @@
 """The units of a field, and the time at which an ensemble's members hold."""
 
 import contextlib
-import re
 from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 
 from stratus.errors import InvalidError
-from stratus.units import conversion, in_seconds
+from stratus.units import contradict, in_seconds
 
 #: The variables that say when a forecast holds: those of cfgrib, MPAS and WRF.
 _VALID_TIMES = ("valid_time", "xtime", "Times")
@@ -16,9 +15,7 @@ _VALID_TIMES = ("valid_time", "xtime", "Times")
 
 def check_units(name: str, own: Any, wanted: Any, whose: str = "the model declares") -> None:
     """Raises if a field states other units than are wanted."""
-    # MPAS writes its powers in braces, and WRF has a dash for no units.
-    units = [re.sub(r"[{}]|^-$", "", str(it or "").strip()) for it in (own, wanted)]
-    if all(units) and conversion(*units) != 1:
+    if contradict(own, wanted):
         raise InvalidError(
             f"Field `{name}` is in {own}, but {whose} {wanted}. Convert it, or correct its units."
         )
