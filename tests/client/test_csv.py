@@ -340,3 +340,9 @@ def test_a_column_that_a_title_names_in_passing_does_not_take_the_units(tmp_path
 def test_feet_count_wherever_a_heights_header_has_them(header, height, tmp_path):
     (path := tmp_path / "a.csv").write_text(f"y,x,{header},t\n1,1,{height},280\n")
     assert placed(stratus.Csv(path, columns={"height": header}))["z"] == [pytest.approx(0.9144)]
+
+
+def test_degrees_west_are_not_taken_for_degrees_east(tmp_path):
+    (path := tmp_path / "a.csv").write_text("latitude,longitude,height,t\n°N,°W,m,K\n31,1,0,7")
+    with pytest.raises(stratus.InvalidError, match="`longitude` is in °W"):
+        placed(stratus.Csv(path, skip_after_header=1))

@@ -170,7 +170,7 @@ def test_a_wide_tables_names_are_not_listed_again_for_each_column():
 @pytest.mark.parametrize("part", [{"obs": [0, 4]}, {"obs": [0, 4], "station": [0]}])
 def test_a_part_of_a_ragged_dataset_is_taken_if_each_reading_has_its_place(whole, part):
     own = {"latitude": ("obs", [30.0, 30, 31, 31, 32]), "longitude": ("obs", [1.0] * 5)}
-    found = rows(whole.assign_coords(own, station=["a", "b"]).isel(part))
+    found = rows(whole.assign_coords(own | {"station": ["a", "b"]}).isel(part))
     assert found == {"z": [0, 0], "y": [0, 2], "x": [1, 1], "t": [1, 16]}
 
 

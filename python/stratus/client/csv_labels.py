@@ -27,7 +27,7 @@ _MEANINGS = {
 _IN_PASSING = re.compile(r"(?i)\b(of|at|above|over|for|from|per|by|in|the|each|an?)\s+$")
 _BRACKETED = re.compile(r"[(\[]([^()\[\]]+)[)\]]")
 #: A whole cell may also have these, which UDUNITS does not know.
-_OTHER_UNITS = re.compile(r"FL|[hk]ft|100 ?f(ee)?t|Cel|[oº] ?[CF]|[℃℉]")
+_OTHER_UNITS = re.compile(r"FL|[hk]ft|100 ?f(ee)?t|Cel|[oº] ?[CF]|[℃℉]|° ?[WS]")
 #: UDUNITS takes `deg N` for newtons, so degrees count only if they convert or run the other way.
 _REVERSED = re.compile(r"(?i)(°|deg(rees?)?)?[ _]?(S|W|south|west)")
 _ABOVE_GROUND = re.compile(r"(?i)\bagl\b|above (the )?(ground|surface)|\bdepth\b")
