@@ -863,6 +863,10 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11207](11207-lost-zarr-chunks-were-data.md) Lost Zarr chunks and shards were data
 - [11208](11208-what-a-csv-file-skipped-was-not-read.md) What was skipped in a CSV file was not read
 - [11209](11209-one-fast-row-hid-a-files-folds.md) One fast row hid the folds of an observation file
+- [11220](11220-words-were-taken-for-units.md) Words in a CSV file were taken for units
+- [11221](11221-part-of-a-trajectory-was-refused.md) Part of a ragged file was refused, though each reading had its place
+- [11222](11222-a-lost-chunk-of-times.md) A lost Zarr chunk of times gave rows the first time
+- [11223](11223-feet-within-a-header.md) Feet within a CSV header were taken for metres
 - [11300](11300-on-icons-grids-a-row-went-to-a-cell-that-was-not-its-nearest.md) On ICON's grids, a row went to a cell that was not its nearest
 - [11301](11301-a-full-disk-ruined-a-member-file-or-crashed-the-process-that-wrote-it.md) A full disk ruined a member file, or crashed the process that wrote it
 - [11303](11303-a-repeated-write-changed-the-winds-on-edges-again.md) A repeated write changed the winds on edges again
