@@ -109,6 +109,18 @@ def test_a_file_that_is_renamed_while_it_is_sent_counts_once(office, is_answer_l
     assert office.totals() == [1, 1]
 
 
+@pytest.mark.parametrize("was_renamed", [False, True])
+def test_a_new_file_counts_though_it_has_the_inode_of_one_that_was_cleared_out(office, was_renamed):
+    office.deliver("scan.parquet", [1], 1)
+    inode = (office.inbox / "scan.parquet").stat().st_ino
+    office.run(1, Renaming(False) if was_renamed else None)
+    # No file system promises to use an inode again, so the old file stands for the new one.
+    (old,) = (it for it in office.inbox.glob("taken/*") if it.stat().st_ino == inode)
+    old.rename(office.inbox / "next.parquet")
+    office.run(2)
+    assert office.totals() == [1, 2]
+
+
 def test_a_compressed_file_waits_while_nothing_shows_that_its_writer_has_finished(office):
     (path := office.inbox / "gauges.csv.gz").write_bytes(gzip.compress(b"x,v\n0,1\n"))
     assert office.run(1, is_renamed=False)["failed_uploads_total"]

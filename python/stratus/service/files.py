@@ -21,7 +21,7 @@ from stratus.service.decoding import Decoder, Options
 from stratus.service.dividing import CycleBooking, FileSender, discard_draft
 from stratus.service.faults import BadFileError, NotNowError
 from stratus.service.inbox import Arrival
-from stratus.service.journal import Cycle, SentFile
+from stratus.service.journal import AT_LARGE, Cycle, SentFile
 from stratus.service.reading import OPEN_ENDED, UnreadableError
 from stratus.service.site import Site
 
@@ -74,13 +74,15 @@ class Files:
         """Moves the files that counted just before a kill, and frees the room of half-sent ones."""
         waiting = {file.path.name: file for file in self._inbox.scan()}
         for sent in self._journal.copied_files():
-            file = waiting.get(sent.name)
+            file, origin = waiting.get(sent.name), sent.origin.removesuffix(AT_LARGE)
             if not self._journal.has_batch(sent.name) and not self._simulation.batch(sent.name):
                 discard_draft(self._simulation, sent.name)
                 self._release(sent)
-            elif file and file.origin == sent.origin and self._simulation.batch(sent.name):
+            elif file and file.origin == origin and self._simulation.batch(sent.name):
                 self._finish(file, sent)
             elif not sent.has_moved and self._inbox.has_taken(sent.name):
+                if all(it.origin != origin for it in waiting.values()):
+                    self._journal.mark_gone(origin)
                 self._journal.mark_moved(sent.copy)
 
     def _leave_in_taken(self, file: SentFile) -> bool:
@@ -100,11 +102,15 @@ class Files:
         """Moves a file that has counted, whatever the present options would say of it."""
         try:
             if hash_of(file.path) == sent.hash and not file.has_changed():
-                self._inbox.mark_taken(file.path, self._copies.path(sent.copy or "", sent.name))
+                self._move(file, self._copies.path(sent.copy or "", sent.name))
                 self._journal.mark_moved(sent.copy)
                 metrics.taken_files.inc()
         except OSError as error:
             self._refuse(file, error)
+
+    def _move(self, file: Arrival, copy: Path) -> None:
+        self._inbox.mark_taken(file.path, copy)
+        self._journal.mark_gone(file.origin)
 
     def _attempt(self, file: Arrival, open_cycle: OpenCycle) -> None:
         if (name := file.path.name) != name.encode(errors="replace").decode():
@@ -127,7 +133,8 @@ class Files:
         """The name under which a file has counted, if it is a link or has been renamed since."""
         if self._journal.has_batch(file.path.name):
             return None
-        for sent in self._journal.other_names(file.origin, hash, file.path.name):
+        is_link = file.path.is_symlink() or file.path.stat().st_nlink > 1
+        for sent in self._journal.other_names(file.origin, hash, file.path.name, is_link):
             # An upload that got no answer may count until its iteration has been committed.
             committed = self._simulation.committed
             try:
@@ -144,7 +151,7 @@ class Files:
         name, hash = file.path.name, hash_of(copy)
         if other := self._other_name(file, hash):
             log.info("%s is another name for %s, which counts once", name, other)
-            return self._inbox.mark_taken(file.path, copy)
+            return self._move(file, copy)
         # A file that has counted under the first journals must not be rejected by later rules.
         is_old = self._journal.has_batch(name) and not self._journal.file(name)
         decoder = self._decoder
@@ -156,7 +163,7 @@ class Files:
             status = self._simulation.status()
             sent = self._send(file, copy, hash, table, options, cycle, status)
             if not file.has_changed():
-                self._inbox.mark_taken(file.path, copy)
+                self._move(file, copy)
             else:
                 self._inbox.add_taken(copy)
         if status["is_archived"]:
@@ -181,7 +188,7 @@ class Files:
             name,
             copy.parent.name,
             hash,
-            file.origin,
+            file.origin + AT_LARGE,
             date_s,
             cycle.first,
             status["rewind_count"],
@@ -255,7 +262,7 @@ class Files:
                 if not self._has_counted(file, error):
                     return self._inbox.reject(file.path, reason)
                 log.warning("%a has counted, though it would be refused now: %a", name, reason)
-                return self._inbox.mark_taken(file.path, file.path)
+                return self._move(file, file.path)
             except OSError as failure:
                 reason = f"{reason} It cannot be moved: {failure}"
         log.warning("%a stays, and will be tried again: %a", name, reason)

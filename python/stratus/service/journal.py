@@ -17,6 +17,9 @@ from stratus.service.journal_formats import MIGRATIONS
 #: Above every iteration.
 _NEVER = 1 << 62
 
+#: Marks a file that was sent but has not left the watched folder, where it may be renamed.
+AT_LARGE = " at large"
+
 
 @dataclass(frozen=True)
 class Cycle:
@@ -41,7 +44,7 @@ class SentFile:
     #: The key of the service's own copy, until the archive has the batch.
     copy: str | None
     hash: str
-    #: What all the names of one file share.
+    #: What all the names of one file share. It ends in `AT_LARGE` until one of them is in taken/.
     origin: str
     date_s: float
     first: int
@@ -309,9 +312,14 @@ class Journal:
     def release_copy(self, key: str | None) -> None:
         self._run("update files set copy = null where copy = ?", key)
 
-    def other_names(self, origin: str, hash: str, name: str) -> list[SentFile]:
+    def mark_gone(self, origin: str) -> None:
+        """The file itself is in taken/, so it may be deleted, and a new one may get its inode."""
+        self._run("update files set origin = ? where origin = ?", origin, origin + AT_LARGE)
+
+    def other_names(self, origin: str, hash: str, name: str, is_link: bool) -> list[SentFile]:
         """The records of the very same file, as it was sent under other names."""
-        return self._files("origin = ? and hash = ? and name != ?", origin, hash, name)
+        origins = origin + AT_LARGE, origin if is_link else None
+        return self._files("origin in (?, ?) and hash = ? and name != ?", *origins, hash, name)
 
     def newest_date_s(self, first: int) -> float:
         """The latest date of a file that was sent for this iteration."""
