@@ -97,3 +97,20 @@ def test_neither_a_stranger_nor_the_replaced_simulation_is_taken_for_a_fork(offi
     for office.name in stranger.name, name:
         with pytest.raises(stratus.ConflictError, match=f"--name {name}-mended"):
             office.run(4)
+
+
+@pytest.mark.parametrize("commit", [4, 5])
+def test_a_fork_of_an_abandoned_history_is_refused_and_changes_nothing(office, commit):
+    office.settings["iterations"] = 2
+    office.run(1, until=2)
+    office.deliver("bad.parquet", [1000], 2)
+    office.run(3, until=6)
+    (office.inbox / "taken/bad.parquet").unlink()
+    office.name = mended = office.sim.fork(f"{office.name}-mended", 2).name
+    office.run(3, until=6)
+    office.name = office.sim.fork(f"{mended}-not", commit).name
+    with pytest.raises(stratus.ConflictError, match=f"`--name {mended}`"):
+        office.run(4, until=8)
+    office.name = mended
+    office.run(4, until=8)
+    assert office.totals() == [0, 0, 0, 0]

@@ -31,10 +31,15 @@ def is_fork(found: Simulation, journal: Journal) -> bool:
     if not start or found.identity in identities:
         return False
     first = start["iteration"]
+    if _first_changed(found, journal, first):
+        return False
     for parent in filter(None, (by_identity(found, it) for it in identities)):
         if any(it["digest"] == start["digest"] for it in parent._commits(first, first + 1)):
             # Simulations that have nothing else in common may have the same first guess.
             return first > 0 or bool(parent.status()["doubt"])
+        if first > first_commit(parent):
+            # Older simulations belong to the journal's history only up to where this one began.
+            return False
     if by_identity(found, identities[0]):
         return False
     # Its parent has been deleted, and the journal has the digests of analyses alone.
