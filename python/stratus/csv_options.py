@@ -41,6 +41,8 @@ class Csv:
     missing: Sequence[str | float] | None = None
     skip_after_header: int = 0
     notes: Literal["skip", "keep"] | None = None
+    # The cycling service sets this for a file that it reads again.
+    _has_counted: bool = field(default=False, repr=False)
 
     def __post_init__(self) -> None:
         for name, mark in ("separator", self.separator), ("decimal", self.decimal):

@@ -203,3 +203,13 @@ def test_a_volume_is_read_again_with_the_options_of_its_time(cluster, name, tmp_
         database.execute("update simulation set identity = ?", [sim.identity])
     service.run("--until", ITERATIONS, "--radar-ambiguous", "drop")
     assert (sim.status()["digest"], sim.read().n.values.any()) == (digest, True)
+
+
+def test_a_csv_file_that_counted_is_read_again_though_its_title_looks_like_data(office):
+    (office.inbox / "a.csv").write_text("x,v\n0,4\n")
+    office.run(1)
+    turn_back(office.journal, 0)
+    (office.inbox / "taken/a.csv").write_text("2027,1\nx,v\n0,4\n")
+    office.lose_all_cycles()
+    office.run(2)
+    assert office.totals() == [4, 4]

@@ -64,7 +64,8 @@ class Layout:
         self.names = self._named(cells)
         #: The columns' names, both ours and the file's.
         self.spellings = {*self.names, *(it.strip() for it in cells)}
-        self._check_title(head[: header.above])
+        if not source._has_counted:
+            self._check_title(head[: header.above])
         near = map(self._cells, head[: header.above][-1:] + comments)
         wide = [it for it in near if len(it) == len(cells) and all(map(str.strip, it[1:]))]
         self._label_rows = [cells, *skipped, *wide]

@@ -48,7 +48,8 @@ class Decoder:
         # The file has counted, so no doubt that a later release has may refuse it.
         missing, zone = [*(csv.get("missing") or ()), "NA"], csv.get("timezone") or "UTC"
         trusted = {"whole": True, "partial": True, "ambiguous": "drop"}
-        return Options(csv | {"missing": missing, "timezone": zone}, radar | trusted)
+        csv = csv | {"missing": missing, "timezone": zone, "_has_counted": True}
+        return Options(csv, radar | trusted)
 
     def read(self, copy: Path, options: Options) -> Any:
         """Reads a copy as if it lay in the watched folder, whose name may be a partition."""
