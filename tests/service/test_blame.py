@@ -113,12 +113,12 @@ def test_a_file_that_is_renamed_while_it_is_sent_counts_once(office, is_answer_l
 def test_a_new_file_counts_though_it_has_the_inode_of_one_that_was_cleared_out(office, was_renamed):
     office.deliver("scan.parquet", [1], 1)
     inode = (office.inbox / "scan.parquet").stat().st_ino
-    office.run(1, Renaming(False) if was_renamed else None)
+    office.run(2, Renaming(False) if was_renamed else None)
     # No file system promises to use an inode again, so the old file stands for the new one.
     (old,) = (it for it in office.inbox.glob("taken/*") if it.stat().st_ino == inode)
     old.rename(office.inbox / "next.parquet")
-    office.run(2)
-    assert office.totals() == [1, 2]
+    office.run(3)
+    assert office.totals() == [1, 1, 2]
 
 
 def test_a_compressed_file_waits_while_nothing_shows_that_its_writer_has_finished(office):
