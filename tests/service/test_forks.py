@@ -99,18 +99,18 @@ def test_neither_a_stranger_nor_the_replaced_simulation_is_taken_for_a_fork(offi
             office.run(4)
 
 
-@pytest.mark.parametrize("commit", [4, 5])
+@pytest.mark.parametrize("commit", [3, 4])
 def test_a_fork_of_an_abandoned_history_is_refused_and_changes_nothing(office, commit):
     office.settings["iterations"] = 2
-    office.run(1, until=2)
+    office.run(1)
     office.deliver("bad.parquet", [1000], 2)
-    office.run(3, until=6)
+    office.run(3, until=5)
     (office.inbox / "taken/bad.parquet").unlink()
-    office.name = mended = office.sim.fork(f"{office.name}-mended", 2).name
-    office.run(3, until=6)
+    office.name = mended = office.sim.fork(f"{office.name}-mended", 1).name
+    office.run(3, until=5)
     office.name = office.sim.fork(f"{mended}-not", commit).name
     with pytest.raises(stratus.ConflictError, match=f"`--name {mended}`"):
-        office.run(4, until=8)
+        office.run(4, until=7)
     office.name = mended
-    office.run(4, until=8)
+    office.run(4, until=7)
     assert office.totals() == [0, 0, 0, 0]
