@@ -999,6 +999,9 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11411](11411-a-file-that-was-taken-back-still-counted.md) A file that was taken back still counted
 - [11412](11412-batches-that-a-rescue-lost-could-not-be-sent-again.md) Batches that a rescue had lost could not be sent again
 - [11413](11413-a-failure-was-cleared-at-every-start.md) The service cleared a failure again at every start
+- [11440](11440-a-new-file-with-a-freed-inode-was-dropped.md) A new file that got a freed inode was dropped
+- [11441](11441-a-refused-fork-locked-the-service-out.md) A refused fork locked the service out of its own simulation
+- [11442](11442-a-csv-file-that-had-counted-was-refused.md) After a restore, a CSV file that 0.3.0 had taken stopped all cycles
 
 ## Tools for operators
 
