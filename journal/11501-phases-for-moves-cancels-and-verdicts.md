@@ -17,3 +17,6 @@ Each needs conditions that random hardware and random clients hardly ever meet t
 4. Brief stalls of a disk and slow clocks keep those records for longer, and found it. With clocks a hundred times too slow, 100 phases found nothing again, so the rate is uncertain.
 
 The phase of the broken processor now enlarges the disks first, as that of broken chains does. Its further simulations did not fit on the smallest.
+
+The phase of broken chains waits for an expiry. Since [nothing expires while a room is out](11700-what-waits-for-a-room.md), seed 6 waited in vain after its room was destroyed.
+The operator now removes such a room first, as the manual says, and the expiry is then required.

@@ -133,6 +133,10 @@ impl World {
         if staying_machines(self, &[]) == 4 {
             self.lose_more_than_is_survived();
         } else if self.one_in(8) {
+            // Nothing expires until a room that was destroyed is given up.
+            if self.ledger().is_a_room_out() {
+                self.remove_destroyed_machines(usize::MAX, Operator::Helpful);
+            }
             self.break_leased_chains();
         }
     }

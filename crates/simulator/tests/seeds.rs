@@ -14,6 +14,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
     let sweep = sweep(0..260, cores(), 1);
     assert_eq!(sweep.violations, []);
     let rare = [
+        "a batch moved up",
         "a batch was booked ahead",
         "a batch was set aside",
         "a broken chain was read",
