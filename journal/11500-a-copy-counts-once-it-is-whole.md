@@ -25,3 +25,5 @@ A rewrite that fails now counts as a failed write, which it did not, since an id
 - At first the rewrite waited for its usual turn, once a second. A test that read an expired commit just after a run then found it still there. A rewrite that holds up an expiry now begins at once.
 
 **The cost.** The earlier anchor stays until the rewrite and one more entry of the log are done. On three machines or more it waited for the third copy already.
+
+On the main job, all the fixes of storage format 12 cost nothing that shows. The slowest cycle of a forecast day, at the stand-in's size on 16 nodes and 32 cores, took 4.25 s (4.12 to 4.60, three runs), and 4.51 s (4.24 to 4.55) on 0.3.0.

@@ -20,3 +20,5 @@ The phase of the broken processor now enlarges the disks first, as that of broke
 
 The phase of broken chains waits for an expiry. Since [nothing expires while a room is out](11700-what-waits-for-a-room.md), seed 6 waited in vain after its room was destroyed.
 The operator now removes such a room first, as the manual says, and the expiry is then required.
+
+**With the bugs planted again,** `cancel-drops-the-next-batch.patch` failed 11 of the first 20 seeds, and seed 6 named a sound node. `second-verdict-stops-the-node.patch` stopped the nodes at seeds 185 and 215.

@@ -15,6 +15,8 @@ DISK_BYTES = 16 << 30
 #: The folders that stage faults or check halos. Their small grids stand in for large
 #: ones, so they are divided among nodes however quick they are. All others have users' defaults.
 DIVIDED = {"ageing", "audit", "cluster", "known_issues", "power_cut", "random_models"}
+#: So do the quotas' tests, whose sums count the pages of a fixed number of blocks.
+DIVIDED |= {"test_quotas.py"}
 
 # OpenBLAS starts a thread for each core before a test process has taken its share of them. On
 # three cores, 32 spinning threads take 600 times as long as one. Workers inherit this variable.
@@ -33,7 +35,8 @@ def pytest_configure(config: pytest.Config) -> None:
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item: pytest.Item) -> None:
-    os.environ["STRATUS_TREAT_RUNS_AS_LARGE"] = str(int(item.path.parent.name in DIVIDED))
+    is_divided = not DIVIDED.isdisjoint(item.path.parts[-2:])
+    os.environ["STRATUS_TREAT_RUNS_AS_LARGE"] = str(int(is_divided))
 
 
 def take_a_share(index: int, count: int) -> None:
