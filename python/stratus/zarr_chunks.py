@@ -90,6 +90,8 @@ def require_chunks(name: str, values: Any, source: Any = None, among: Any = True
         return
     if array is not None and not lacks_chunks(array):
         return
+    if fill == 0 and coding.keys().isdisjoint(PACKING[:2]) and _had_chunks(array) is False:
+        return
     if is_time:
         is_fill = np.asarray(values) == _as_time(fill, encoding)
         if fill == 0 and _lacks_only_the_start(array, is_fill, encoding):
@@ -108,6 +110,19 @@ def require_chunks(name: str, values: Any, source: Any = None, among: Any = True
         )
 
 
+def _had_chunks(array: Any) -> bool | None:
+    """Whether an array was given any chunk, if its store shows that.
+
+    On a file system, Zarr 3 makes a folder for the first chunk, and that outlasts a lost file.
+    """
+    from zarr.storage import LocalStore
+
+    if array is None or not isinstance(array.store, LocalStore):
+        return None
+    has_folder = array.metadata.encode_chunk_key((0,) * array.ndim).startswith("c/")
+    return (array.store.root / array.path / "c").exists() if has_folder else None
+
+
 def _as_time(number: Any, encoding: dict[Any, Any]) -> Any:
     """The date or duration that xarray makes of a stored number."""
     import xarray as xr
@@ -118,7 +133,7 @@ def _as_time(number: Any, encoding: dict[Any, Any]) -> Any:
 
 
 def _lacks_only_the_start(array: Any, is_fill: np.ndarray, encoding: dict[Any, Any]) -> bool:
-    """Whether the times are as xarray stores a single time, or a first one in its own chunk.
+    """Whether the times are as xarray stores a single time, or whole chunks of the first one.
 
     It counts from the first time, in days if no other is finer, and Zarr omits a chunk of zeros.
     """
@@ -126,10 +141,18 @@ def _lacks_only_the_start(array: Any, is_fill: np.ndarray, encoding: dict[Any, A
     is_in_days = str(encoding["units"]).startswith("days")
     if array is None:
         return bool((is_in_days and is_fill.all()) or (is_alone and not is_fill.ravel()[1:].any()))
-    stored = array.nchunks_initialized
-    return (is_in_days and not stored) or (
-        is_alone and stored == array.nchunks - 1 and array[(0,) * array.ndim] == 0
-    )
+    if not (stored := array.nchunks_initialized):
+        return is_in_days and not _had_chunks(array)
+    if array.ndim != 1 or array.shards:
+        return False
+    side, numbers = array.chunks[0], array[:]
+    lacking, rest = np.split(numbers, [side * (array.nchunks - stored)])
+    if lacking.any() or ((steps := np.diff(rest)) < 0).any():
+        return False
+    # The first time goes on in the stored chunks, or each of those has one time, as if appended.
+    is_appended = (rest == rest[::side].repeat(side)[: len(rest)]).all()
+    usual = steps.max(initial=0) or (math.inf if is_alone else 1)
+    return bool(rest[0] == 0 or (is_appended and 0 < rest[0] <= usual))
 
 
 def stored_numbers(values: Any) -> np.ndarray:

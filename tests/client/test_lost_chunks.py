@@ -76,11 +76,16 @@ def test_a_radar_volume_that_has_lost_a_chunk_is_refused(tmp_path):
         ([0, 1, 2, 3], 4, 0),
         ([0, 1, 2, 3], 1, 2),
         ([0, 0, 0, 0], 2, None),
+        ([0, 0, 0, 1], 2, 1),
+        ([0, 0, 1, 1], 2, 1),
+        ([0, 0, 6, 6, 12, 12], 2, 1),
+        ([0, 1, 2, 2], 2, 0),
     ],
 )
 def test_a_lost_chunk_of_times_is_not_the_first_time(hours, chunk, lost, start, version, tmp_path):
     times = start + np.array(hours, "m8[h]")
-    table = xr.Dataset({name: ("row", [1.0] * 4) for name in "zyx"} | {"t": ("row", times)})
+    table = xr.Dataset({name: ("row", [1.0] * len(times)) for name in "zyx"})
+    table["t"] = "row", times
     table.to_zarr(tmp_path, zarr_format=version, encoding={"t": {"chunks": (chunk,)}})
     assert rows(xr.open_zarr(tmp_path)) == rows(table)
     if lost is not None:
@@ -88,3 +93,25 @@ def test_a_lost_chunk_of_times_is_not_the_first_time(hours, chunk, lost, start, 
         for opened in xr.open_zarr(tmp_path), xr.open_zarr(tmp_path).load():
             with pytest.raises(stratus.InvalidError, match="`t` holds 0, the fill value"):
                 rows(opened)
+
+
+@pytest.mark.parametrize("opened", [xr.open_zarr, lambda it: dict(zarr.open_group(it).arrays())])
+def test_a_column_of_zeros_is_told_from_one_that_has_lost_its_only_chunk(opened, tmp_path):
+    table = xr.Dataset({name: ("row", [0, 0]) for name in "zy"} | {"x": ("row", [0, 1])})
+    table.assign(t=table.x + 280.0).to_zarr(tmp_path)
+    assert rows(opened(tmp_path))["z"] == [0, 0]
+    (tmp_path / "x/c/0").unlink()
+    with pytest.raises(stratus.InvalidError, match="`x` holds 0, the fill value"):
+        rows(opened(tmp_path))
+
+
+@pytest.mark.parametrize(
+    ("chunk", "units"), [(3, "days since 2026-05-01"), (1, "days since 1970-01-01")]
+)
+def test_times_in_days_that_have_lost_their_first_chunk_are_refused(chunk, units, tmp_path):
+    table = xr.Dataset({name: ("row", [1.0] * 3) for name in "zyx"})
+    table["t"] = "row", np.datetime64("2026-05-01", "ns") + np.arange(3).astype("m8[D]")
+    table.to_zarr(tmp_path, encoding={"t": {"chunks": (chunk,), "units": units}})
+    (tmp_path / "t/c/0").unlink()
+    with pytest.raises(stratus.InvalidError, match="`t` holds 0, the fill value"):
+        rows(xr.open_zarr(tmp_path))
