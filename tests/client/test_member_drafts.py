@@ -126,3 +126,18 @@ def test_a_variable_that_was_never_written_or_filled_is_no_damage(format, tmp_pa
     with netCDF4.Dataset(files.paths[1]) as file:
         assert np.array_equal(file["T"][0], state["T"].isel(member=1))
         assert (file["part"][0] == 7).all()
+
+
+@pytest.mark.parametrize("chunks", [None, (1, 24)])
+def test_damage_to_a_variable_with_no_fill_value_changes_no_file(chunks, tmp_path, monkeypatch):
+    files, state = ensemble(tmp_path, "NETCDF4")
+    for path in files.paths:
+        with netCDF4.Dataset(path, "r+") as file:
+            plane = file["T"].dimensions[-2:]
+            file.createVariable("land", "i4", plane, fill_value=False, chunksizes=chunks)[0] = 7
+    before = contents(tmp_path)
+    damage = "with netCDF4.Dataset(draft, 'r+') as it: it['land'][0, 3] = 8"
+    in_the_writer(monkeypatch, AT_THE_FLUSH.format(damage))
+    with pytest.raises(stratus.InvalidError, match=r"land does not.* No file has changed"):
+        files.write(state)
+    assert contents(tmp_path) == before

@@ -72,21 +72,40 @@ class Changes:
         if name not in self._after:
             # All of it is read in any case, which fails if the index of its chunks is damaged.
             are_same = list(map(_are_same, _slabs(own), _slabs(old)))
-            return all(are_same) or _may_read_as_anything(old)
+            return all(are_same) or (_is_unfilled(old) and _storage(own) == _storage(old))
         if name in self._before and (old is None or _digest(_slabs(old)) != self._before[name]):
             return False
         return _digest(_slabs(own)) == self._after[name]
 
 
-def _may_read_as_anything(variable: Any) -> bool:
-    """Whether it is of NetCDF-4 and unfilled. Cells that nobody wrote then read as stale memory.
-
-    The library does not say which those are. But in this format it never moves a variable's data.
-    """
+def _is_unfilled(variable: Any) -> bool:
+    """Whether it is of NetCDF-4 and unfilled. Unwritten cells then read as stale memory."""
     if not variable.group().data_model.startswith("NETCDF4"):
         return False
     # Text and types of the user's own have no fill value to ask for.
     return isinstance(variable.datatype, np.dtype) and variable.get_fill_value() is None
+
+
+def _storage(variable: Any) -> bytes:
+    """A digest of the cells that have storage. NetCDF's library does not say which those are."""
+    try:
+        import h5py
+    except ImportError as error:
+        raise ValueError(f"{variable.name} cannot be checked without h5py. Install it") from error
+
+    group, digest = variable.group(), hashlib.sha256()
+    with Path(group.filepath()).open("rb") as opened, h5py.File(opened) as file:
+        # A variable has this prefix if a dimension has its name, and it is not that coordinate.
+        inner, name = file[group.path], variable.name
+        stored = inner.get(f"_nc4_non_coord_{name}", inner[name]).id
+        if not isinstance(variable.chunking(), list):
+            return _digest(_slabs(variable)) if stored.get_storage_size() else b""
+        corners: list[tuple[int, ...]] = []
+        stored.chunk_iter(lambda chunk: corners.append(chunk.chunk_offset))
+        for corner in sorted(corners):
+            filters, content = stored.read_direct_chunk(corner)
+            digest.update(repr((corner, filters)).encode() + content)
+    return digest.digest()
 
 
 def _slabs(variable: Any) -> Iterator[np.ndarray]:
