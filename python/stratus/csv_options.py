@@ -41,8 +41,8 @@ class Csv:
     missing: Sequence[str | float] | None = None
     skip_after_header: int = 0
     notes: Literal["skip", "keep"] | None = None
-    # The cycling service sets this for a file that it reads again.
-    _has_counted: bool = field(default=False, repr=False)
+    # The cycling service clears this to read a file as 0.3.0 did, with no title and no units.
+    _heeds_labels: bool = field(default=True, repr=False)
 
     def __post_init__(self) -> None:
         for name, mark in ("separator", self.separator), ("decimal", self.decimal):

@@ -18,6 +18,7 @@ from service.office import MAX_ROWS, Office
 from service.running import CASE, ITERATIONS, JOB, Service, check
 from service.test_files import RADAR_JOB
 from service.test_repeats import assert_repeats_alike
+from stratus.service.copies import hash_of
 from stratus.service.journal import Journal
 
 FIRST_JOURNAL = """
@@ -213,3 +214,32 @@ def test_a_csv_file_that_counted_is_read_again_though_its_title_looks_like_data(
     office.lose_all_cycles()
     office.run(2)
     assert office.totals() == [4, 4]
+
+
+def test_a_csv_file_that_counted_without_its_units_is_read_again_without_them(office):
+    (office.inbox / "a.csv").write_text("x,v\n0,4\n")
+    office.run(1)
+    (taken := office.inbox / "taken/a.csv").write_text("# x in km\nx,v\n0,4\n")
+    with contextlib.closing(sqlite3.connect(office.journal)) as database, database:
+        database.execute("update files set csv = '{}', hash = ?", [hash_of(taken)])
+    office.lose_all_cycles()
+    office.run(2)
+    assert office.totals() == [4, 4]
+
+
+def test_a_csv_file_that_counted_with_its_units_is_read_again_with_them(cluster, name, tmp_path):
+    model = stratus.Model({"n": "f8"}, {"v": "f8"}, {"v": stratus.Sum(1)}, reach=0, lifetime=1)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit(int(obs.x), v=obs.v)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.n += total.v
+
+    office = Office(cluster, name, tmp_path, model)
+    (office.inbox / "a.csv").write_text("x,v (minutes since 1970-01-01)\n0,4\n")
+    office.run(1, csv={"columns": {"v": "v (minutes since 1970-01-01)"}})
+    assert office.totals() == [240]
+    assert_repeats_alike(office, 1)

@@ -82,7 +82,8 @@ class _Reader:
 
     def _labels(self, name: str) -> dict[str, str] | None:
         """What the file says of a used column's units, in the words of CF."""
-        if not isinstance(self._types.get(name), str) or name in self._times:
+        is_plain = isinstance(self._types.get(name), str) and name not in self._times
+        if not (is_plain and self._source._heeds_labels):
             return None
         header, *others = self._layout.cells_of(name)
         labels = csv_labels.in_cells(name, header, others)

@@ -64,7 +64,7 @@ class Layout:
         self.names = self._named(cells)
         #: The columns' names, both ours and the file's.
         self.spellings = {*self.names, *(it.strip() for it in cells)}
-        if not source._has_counted:
+        if source._heeds_labels:
             self._check_title(head[: header.above])
         near = map(self._cells, head[: header.above][-1:] + comments)
         wide = [it for it in near if len(it) == len(cells) and all(map(str.strip, it[1:]))]

@@ -37,7 +37,8 @@ class Decoder:
         self._types = usable_types(fields, simulation._grid, names)
 
     def present_options(self, is_whole: bool) -> Options:
-        return Options(self._settings.csv, self._settings.radar | {"whole": is_whole})
+        csv = self._settings.csv | {"_heeds_labels": True}
+        return Options(csv, self._settings.radar | {"whole": is_whole})
 
     def options_as_sent(self, sent: SentFile | None) -> Options:
         """The recorded options. Those that are not recorded are an earlier release's."""
@@ -48,7 +49,7 @@ class Decoder:
         # The file has counted, so no doubt that a later release has may refuse it.
         missing, zone = [*(csv.get("missing") or ()), "NA"], csv.get("timezone") or "UTC"
         trusted = {"whole": True, "partial": True, "ambiguous": "drop"}
-        csv = csv | {"missing": missing, "timezone": zone, "_has_counted": True}
+        csv = {"_heeds_labels": False} | csv | {"missing": missing, "timezone": zone}
         return Options(csv, radar | trusted)
 
     def read(self, copy: Path, options: Options) -> Any:
