@@ -200,6 +200,27 @@ def test_a_new_file_is_not_dropped_for_one_that_its_path_once_had(sim, tmp_path)
     assert sim.run(1)["θ"][0] == 4
 
 
+@pytest.mark.parametrize("answer", [None, "new"])
+@pytest.mark.parametrize("days", [(1, 2, 1), (1, 2, 3, 2)])
+def test_a_rewritten_path_loses_no_day_that_equals_an_earlier_one(sim, tmp_path, days, answer):
+    path = tmp_path / "today.csv"
+    for value in days[:-1]:
+        sim.ingest(written(path, pd.DataFrame({"x": [0], "v": [value]})), if_equal="new")
+    written(path, pd.DataFrame({"x": [0], "v": [days[-1]]}))
+    refused(sim, path, "written again", if_equal=answer)
+    sim.observe(path, id="friday")
+    assert sim.run(1)["θ"][0] == sum(days)
+
+
+@pytest.mark.parametrize("first_answer", [None, "new"])
+def test_a_new_file_is_not_dropped_for_the_last_one_at_its_path(sim, tmp_path, first_answer):
+    acks = sim.ingest(path := written(tmp_path / "today.csv"), if_equal=first_answer)
+    assert sim.ingest(path, if_equal=first_answer) == acks
+    shutil.copy2(path, tmp_path / "next").rename(path)
+    refused(sim, path, "written again", if_equal="new")
+    assert sim.ingest(path) == sim.ingest(path, if_equal="same") == acks
+
+
 def test_an_answer_for_a_moved_file_drops_no_equal_one(sim, tmp_path):
     sim.ingest(written(tmp_path / "in/monday/rain.csv").parents[2])
     (tmp_path / "in").rename(tmp_path / "may")

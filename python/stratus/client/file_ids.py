@@ -1,7 +1,8 @@
 """Decides which of a call's files the simulation has, and the ids of the others.
 
 1. A file is a repeat if its real path and its bytes are both those of a stored file. Of a batch
-   that was stored without a path, the id stands for the path.
+   that was stored without a path, the id stands for the path. It is refused if its path has had
+   other bytes since, or if the caller calls it "new" and it was written after it was sent.
 2. A file that matches a stored one only in part is refused, until the caller says for that file
    whether it is the "same" or a "new" one.
 3. Any other file is new. Its key keeps a second client from storing it too.
@@ -10,6 +11,7 @@
 import contextlib
 import json
 import os
+import re
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import cache
@@ -38,6 +40,7 @@ from stratus.errors import ConflictError, InvalidError
 
 #: How many of the refused files a message names.
 MAX_NAMED = 10
+_WRITTEN_AGAIN = "been written again, with the path and the bytes"
 
 
 class Content(Protocol):
@@ -126,21 +129,23 @@ class FileIds:
         """The choice, or else the matches that stand in its way."""
         digest, source, stored = self.hashes(file).digest, self._source(file), self._stored
         answer = self._answer(file)
+        # The id of a file that was called new tells a repeated call from an equal later file.
+        written = self.hashes(file).changed_ns if answer == "new" else ""
+        suffix = f"@{short_hash(f'{digest}{source}{written}')[:8]}"
         # This may read the file, so it is done without the lock.
         alike = set() if answer == "new" or self._repeated(file) else self._with_rows(file)
         with INDEXING:
             if name := self._repeated(file):
-                if answer == "new" and [name, *stored.from_path(source).values()][-1] != name:
-                    raise ConflictError(
-                        f"{file.path} has had these bytes before, as {name}, and others since. "
-                        'To count it again, give it another name, and answer "new" for that.'
-                    )
+                names = [*stored.from_path(source).values()]
+                is_last = name.endswith(suffix) if answer == "new" else [name] == names[-1:]
+                if names and not is_last and answer != "same":
+                    return {name: _WRITTEN_AGAIN}
                 return Choice(name, name not in stored.leading or bool(stored.leading[name][1].key))
             key = mixed(digest, source) if digest in stored.keys else digest
             marks = {"key": key, "source": source}
             if answer == "new" or not (matches := self._matches(file, alike)):
                 is_taken = file.name in stored.leading or stored.parts(file.name)
-                return Choice(f"{file.name}@{key[:8]}" if is_taken else file.name, False, marks)
+                return Choice(file.name + suffix * bool(is_taken or written), False, marks)
             if not answer:
                 return matches
             # Equal files that were moved together each get a stored file of their own.
@@ -243,7 +248,7 @@ def _base_name(name: str) -> str:
 
 
 def _links(name: str, known: Known, *, is_repeated: bool) -> list[tuple[str, Any]]:
-    own = name.removesuffix(f"@{(known.key or '')[:8]}")
+    own = re.sub(r"@[0-9a-f]{8}$", "", name)
     links: list[tuple[str, Any]] = [("stem", stem(_base_name(own)))]
     if is_repeated:
         # With no digest, the file that has its id may yet prove to be another.
@@ -266,6 +271,11 @@ def _refusal(doubts: Mapping[Path, Mapping[str, str]]) -> ConflictError:
         'were sent, or "new" if all of them are to count. Or move it away. The error\'s `files` '
         "lists them, and `stratus run` has --if-equal FILE same|new."
     )
+    if any(what == _WRITTEN_AGAIN for *_, what in firsts):
+        advice += (
+            ' A path and its bytes are "new" only once. To count them again, give the file another '
+            'name, or an id as in `sim.observe(path, id="2026-05-01")`.'
+        )
     refusal = ConflictError("\n".join([*lines[:MAX_NAMED], *more, advice]))
     refusal.files = tuple(doubts)
     return refusal

@@ -83,9 +83,9 @@ class InputFile:
                 with path.open("rb") as file:
                     within = os.fsencode(f"/{path.relative_to(self.path)}" if inner else "")
                     parts.append(within + b"\0" + hashlib.file_digest(file, "sha256").digest())
+            return Hashes(self.path, version, parts, self.path.stat().st_ctime_ns)
         except OSError as error:
             raise InvalidError(f"Cannot read {self.path}: {error.strerror}.") from error
-        return Hashes(self.path, version, parts)
 
     def partitions(self) -> dict[str, str]:
         """The values that its folders, such as `day=3`, give to all its rows."""
@@ -153,6 +153,8 @@ class Hashes(NamedTuple):
     path: Path
     version: _Version | None
     parts: list[bytes]
+    #: When it was last written or put in place. Unlike the usual time, no copy keeps this one.
+    changed_ns: int
 
     @property
     def digest(self) -> str:
