@@ -159,6 +159,8 @@ def run(
         acks, refusals = _ingest(
             simulation, files, "drop" if drop_invalid else "raise", if_equal, radar
         )
+        if aside := [it.id for it in acks if it.is_set_aside]:
+            simulation.set_aside(aside)
         if until is None:
             # A file that is refused or gone now may have been taken before.
             newest = simulation.committed

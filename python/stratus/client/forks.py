@@ -1,6 +1,6 @@
-"""Forks whose model has other fields than their parent's.
+"""Forks that reuse a name, and forks whose model has other fields than their parent's.
 
-Such a fork is created with no cells. Nodes fill each of its pieces from the parent's commit, and
+The latter is created with no cells. Nodes fill each of its pieces from the parent's commit, and
 the client sends only the defaults of the new fields. Like an initial state, those are placed,
 checked and hashed before the fork exists.
 """
@@ -27,6 +27,25 @@ if TYPE_CHECKING:
 
 #: How many pieces are filled at once.
 THREADS = 32
+#: The tag of a fork that a script has made in place of another of the same name and first commit.
+REUSED = "stratus:reused-name"
+
+
+def mark_reuse(transport: Transport, fork: Mapping[str, Any]) -> None:
+    """Tags a fork if this client has had another in its place, as a sweep has for each case."""
+    identity, first = fork["identity"], fork["first"]
+    if transport.first_forks.setdefault((fork["name"], first), identity) != identity:
+        transport.change("PUT", f"/v1/simulations/~{identity}/tags/{REUSED}", {"iteration": first})
+
+
+def check_name(fork: Mapping[str, Any]) -> None:
+    """Raises if a sweep that runs again may have found a later case's fork."""
+    if REUSED in fork["tags"]:
+        raise ConflictError(
+            f"{fork['name']} exists, and was made in place of another fork of that name, so it may "
+            "be another case of a sweep. Give each fork a name of its own, or delete this one "
+            f"first. To go on with it, use `cluster.open({fork['name']!r})`."
+        )
 
 
 def check_surfaces(model: "Model", parent: Mapping[str, Any]) -> None:

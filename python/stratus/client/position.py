@@ -44,6 +44,8 @@ class Position:
         self._batch_count = 0
         #: How far its last run with a rule may go, if it has not waited for that run.
         self.rule_until = 0
+        #: The iteration from which each repeated input was set aside. `None` once it has asked so.
+        self.set_aside: dict[str, int | None] = {}
         self._may_repeat = is_at_start and max(committed(found), found["until"]) > found["first"]
         self._is_sending = self._has_booked = self._has_sent = self._has_repeated = False
 

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, Literal, overload
 from stratus import errors
 from stratus.client.checking import run_pending
 from stratus.client.iterations import commit_at
+from stratus.client.lease import keep_last_result
 from stratus.client.reading import Reading
 from stratus.client.rule_search import RuleSearch
 from stratus.client.stored_model import warn_if_doubtful
@@ -92,6 +93,7 @@ class Running(Reading):
             request["stop"] = {"statistic": stop.statistic, "below": float(stop.threshold)}
         elif after is not None:
             raise errors.InvalidError("`after` says where a rule begins, so it needs `stop`.")
+        self._check_set_aside(until)
         if not self._is_vouched_for:
             warn_if_doubtful(self._description)
             self._is_vouched_for = True
@@ -99,6 +101,7 @@ class Running(Reading):
             with naming_cells(lambda: self.grid):
                 run_pending(self._check, self._transport, self._path)
         limit = Limit(timeout_s)
+        keep_last_result(self._path, limit.cut(self._transport.timeout_s))
         asking_s = limit.cut(self._transport.timeout_s)
 
         def get(route: str) -> Any:
@@ -137,7 +140,7 @@ class Running(Reading):
         Raises:
             CancelledError: A stop rule has ended the run before that commit.
         """
-        until = commit_at(until, self.time_axis)
+        self._check_set_aside(until := commit_at(until, self.time_axis))
         limit = Limit(timeout_s)
         status = first_status(self._transport, self._path, until, limit)
         waiting = Wait(self._transport, status, until, asked=False)
@@ -146,6 +149,14 @@ class Running(Reading):
             newest = waiting.finish(limit, progress)
         self._position.note_commit(until)
         return newest
+
+    def _check_set_aside(self, until: int) -> None:
+        """Raises where an earlier run of the script failed, since it may then have sent more."""
+        if ids := [id for id, at in self._position.set_aside.items() if at and at <= until]:
+            raise errors.ConflictError(
+                f"{self.name} has set aside {', '.join(ids)}, which this handle has sent again. To "
+                f"go on without that input, call `sim.set_aside({ids})` before this call."
+            )
 
     def cancel(self) -> None:
         """Stops at the newest commit, and frees the nodes at once. The next `run` carries on.
@@ -163,7 +174,12 @@ class Running(Reading):
         iterations start, it also takes batches that a restore to a chosen commit has kept, and
         assignments that a rescue has lost.
         """
-        request = {"batches": [batches] if isinstance(batches, str) else list(batches)}
+        ids = [batches] if isinstance(batches, str) else list(batches)
+        done = {id: at for id in ids if (at := self._position.set_aside.get(id))}
+        self._position.set_aside |= dict.fromkeys(done)
+        if done and done.keys() == {*ids}:
+            return self._position.note_cancel(max(done.values()) - 1)
+        request = {"batches": [id for id in ids if id not in done]}
         self._transport.change("POST", f"{self._path}/set-aside", request, kind="create")
         self._position.note_cancel(committed(self._transport.json("GET", self._path)))
 

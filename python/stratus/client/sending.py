@@ -83,7 +83,7 @@ class Batch:
 class Handle:
     """What a sender tells and asks the handle that it works for."""
 
-    sent: Callable[[Ack, batches.Pieces], None]
+    sent: Callable[[Ack, batches.Pieces], Ack]
     batches_from: BatchesFrom
     unnamed: UnnamedInput
 
@@ -145,8 +145,7 @@ class Sender:
             ack = self._send_unnamed(batch)
         else:
             ack = known.ack if known and self._is_same(known, batch) else self._upload(batch)
-        self._handle.sent(ack, batch.body)
-        return ack
+        return self._handle.sent(ack, batch.body)
 
     def _send_unnamed(self, batch: Batch) -> Ack:
         id = self._handle.unnamed.next_id(self._booking.query(), batch.body, self.batches_from)

@@ -71,6 +71,8 @@ class Trials:
         # A service that was killed may have left its trial.
         with contextlib.suppress(errors.NotFoundError):
             self._cluster.open(name).delete()
+        # No trial is resumed, so none needs the tag of a reused name.
+        simulation._transport.first_forks.clear()
         trial = simulation.fork(name, iterations[0] - 1, without=without, later_batches=True)
         try:
             if state is not None:
