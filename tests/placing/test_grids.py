@@ -7,7 +7,7 @@ import pytest
 import xarray as xr
 
 import stratus
-from placing.test_every_entry import MODEL, keeping
+from placing.test_every_entry import ALTITUDE, MODEL, PRESSURE, keeping
 from stratus import Grid, InvalidError, MemberFiles
 from stratus.client.initial import Initial
 
@@ -42,6 +42,25 @@ def test_pressures_along_a_first_states_levels_become_its_levels():
     state = stratus.reference(MODEL, first, assignments=[(1, first.isel(nlev=[2, 1, 0]) + 0)])
     assert state.z.values.tolist() == [500, 700, 1000]
     assert np.array_equal(state.t, values)
+
+
+@pytest.mark.parametrize(
+    ("label", "steps"), [(ALTITUDE, 1), (PRESSURE, -1), (PRESSURE, 1)], ids=["m", "hPa", "top"]
+)
+def test_a_grid_of_numbered_levels_remembers_which_way_is_up(cluster, name, label, steps):
+    dims, values = ("lev", "lat", "lon"), np.arange(12.0).reshape(3, 2, 2)
+    places = 500 + steps * values
+    places[0, 0, 0] = np.nan
+    degrees = {"lat": [0.0, 1], "lon": [0.0, 1]}
+    first = xr.Dataset({"t": (dims, values), "p": (dims, places, label)}, degrees)
+    turned = first.isel(lev=[2, 1, 0])
+    assert np.array_equal(stratus.reference(MODEL, first, assignments=[(1, turned)]).t, values)
+    cluster.simulation(name, MODEL, first)
+    (sim := cluster.simulation(name, MODEL, first)).assign(turned)
+    assert np.array_equal(sim.run(1).t, values)
+    (bare := cluster.simulation(f"{name}-bare", MODEL, first.drop_vars(degrees))).assign(first)
+    with pytest.raises(InvalidError, match="upside down"):
+        bare.assign(turned)
 
 
 def test_a_map_near_the_ground_still_fills_the_levels_and_any_map_a_surface():

@@ -29,7 +29,6 @@ from stratus.member_files.spooled import TILE_BYTES, spooled_digest
 from stratus.mesh import Mesh
 from stratus.model import vectors
 from stratus.model.resolved import record_dtype
-from stratus.placing import horizontal
 from stratus.placing.domain import Domain
 
 if TYPE_CHECKING:
@@ -138,20 +137,19 @@ class Initial:
         given.check_shapes(self.shape, self.shape)
         is_own = coordinates.has_own_grid(opened)
         self._crs = grid_mappings.projection(opened, given.split)
-        places = None
+        first_labels = None
         if existing and tuple(existing["shape"]) == self.shape:
-            stored = Domain.described(existing, heights)
-            grid, places = grid or stored.grid, stored.places
+            grid = grid or Domain.described(existing).grid
+            first_labels = existing["metadata"].get("attributes")
         #: The grid, if the caller or the source's coordinates give one.
         self.grid = grid
         if grid is None and not is_assigned:
             self.grid = described_grid(given.split, self.shape, self._crs, is_own)
-        self._domain = Domain.of(self.grid, self.shape, places, heights)
+        self._domain = Domain.of(self.grid, self.shape, heights=heights).since(first_labels)
         self._given = given.placed_on(self._domain, self.whole, self._crs)
-        #: Where a new simulation lies, if its source says but its grid has no projection.
-        self.places = None
-        if existing is None and not (self.grid and self.grid.crs):
-            self.places = horizontal.sampled_places(self._given.split.values(), opened, self.shape)
+        #: What the source of a new simulation says of its places, and its grid does not.
+        arrays = self._given.split.values()
+        self.places = {} if existing else self._domain.first_labels(arrays, opened, self.shape)
         #: The axes that wrap round, by the caller's grid or else by the source's label.
         self.periodic = tuple(
             grid.periodic if grid else coordinates.periodic_axes(opened, self.shape)

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Self
 
 from stratus.grid import Grid, grid_of
@@ -11,7 +11,10 @@ from stratus.mesh.cells import Cells
 from stratus.mesh.centres import marks_of
 from stratus.mesh.contents import Contents, opened
 from stratus.placing import horizontal
-from stratus.placing.vertical import AS_IT_IS, Vertical
+from stratus.placing.vertical import AS_IT_IS, UPWARDS_KEY, Vertical
+
+#: The attributes that keep what a first state says of its places, if its grid does not.
+FIRST_LABELS = horizontal.PLACES, UPWARDS_KEY
 
 
 @dataclass(frozen=True)
@@ -51,8 +54,22 @@ class Domain:
         """That of a simulation on a grid."""
         metadata = description["metadata"]
         grid = grid_of(description) if metadata.get("coordinates") else None
-        places = metadata.get("attributes", {}).get(horizontal.PLACES)
-        return cls.of(grid, description["shape"], places, heights)
+        return cls.of(grid, description["shape"], heights=heights).since(metadata.get("attributes"))
+
+    def since(self, first: Mapping[str, Any] | None) -> Self:
+        """The same, with the `FIRST_LABELS` among a simulation's attributes."""
+        places, upwards = map((first or {}).get, FIRST_LABELS)
+        vertical = self.vertical and replace(self.vertical, first_upwards=int(upwards or 0))
+        return replace(self, vertical=vertical, places=places)
+
+    def first_labels(
+        self, arrays: Collection[Any], source: Any, shape: Sequence[int]
+    ) -> dict[str, str]:
+        """The `FIRST_LABELS` of a first state, whose arrays have been placed."""
+        is_placed = self.grid and self.grid.crs
+        places = None if is_placed else horizontal.sampled_places(arrays, source, shape)
+        upwards = self.vertical and self.vertical.upwards_by(arrays)
+        return {key: str(it) for key, it in zip(FIRST_LABELS, (places, upwards), strict=True) if it}
 
     @classmethod
     def of_state_on_a_mesh(cls, state: Any) -> Self:

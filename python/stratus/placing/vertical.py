@@ -1,7 +1,7 @@
 """A domain's levels, and the order in which an array's labels put its own."""
 
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
@@ -25,6 +25,7 @@ from stratus.grid import Grid, heights_digest
 from stratus.units import conversion, split_units
 
 #: An attribute of a z that only numbers the levels: whether it rises (1) or falls (-1) upwards.
+#: A simulation whose grid does not say which way is up has it too, of the order of its cells.
 UPWARDS_KEY = "stratus_upwards"
 AS_IT_IS, TURNED = slice(None), slice(None, None, -1)
 
@@ -47,6 +48,8 @@ class Vertical:
     alias: "Vertical | None" = None
     #: Whether any numbers that rise fit, since those of the domain's files are not known.
     takes_any_numbers: bool = False
+    #: What `upwards` was by the labels of the first state.
+    first_upwards: int = 0
 
     @classmethod
     def of_grid(cls, grid: Grid, heights: Callable[[], Any] | None = None) -> Self:
@@ -104,6 +107,8 @@ class Vertical:
     @property
     def upwards(self) -> int:
         """1 if the first level is the lowest, -1 if it is the highest, and 0 if that is unknown."""
+        if self.first_upwards:
+            return self.first_upwards
         if self.column and (heights := self.column()) is not None:
             return _direction(heights)
         if self.values is None or not (self.meaning or self.is_height or self._kind == "pressure"):
@@ -117,13 +122,10 @@ class Vertical:
         up. An array with one more level than the domain has the faces between the levels.
         """
         own = array["z"] if "z" in array.coords else None
-        others = [
-            it
-            for key, it in array.coords.items()
-            if it.dims == ("z",) and key != "z" and (names_levels(it) or self._has(it, side))
-        ]
+        others = self._labels_beside_z(array, side)
         if self.values is None:
-            return AS_IT_IS
+            labels = [own, *others][own is None :]
+            return self._order_by_direction(name, labels, None, side == AS_IT_IS)
         if array.sizes["z"] == len(self.values) + 1:
             return self._order_of_faces(name, own, others)
         alike = [it for it in others if self._is_like(it)]
@@ -133,6 +135,19 @@ class Vertical:
         if order is not None and self._kind != "number":
             return order
         return self._order_by_direction(name, others, order, side == AS_IT_IS)
+
+    def upwards_by(self, arrays: Iterable[Any]) -> int:
+        """The `upwards` on which these placed arrays' labels agree, if the levels have none."""
+        labelled = (it for it in arrays if "z" in getattr(it, "dims", ()) and not self.upwards)
+        labels = (label for it in labelled for label in self._labels_beside_z(it, AS_IT_IS))
+        return sum({*map(upwards_of, labels)})
+
+    def _labels_beside_z(self, array: Any, side: slice) -> list[Any]:
+        return [
+            it
+            for key, it in array.coords.items()
+            if it.dims == ("z",) and key != "z" and (names_levels(it) or self._has(it, side))
+        ]
 
     def check_spread(self, name: str, array: Any, side: slice = AS_IT_IS) -> None:
         """Raises if an array with no levels, which stands for all of them, is of one level."""
@@ -299,6 +314,7 @@ def _kind(label: Any) -> str:
 
 
 def _direction(values: Any) -> int:
-    """1 if the values only rise, -1 if they only fall, and otherwise 0."""
-    steps = np.diff(np.asarray(values, "f8"))
+    """1 if the values only rise, -1 if they only fall, and otherwise 0. Some may be missing."""
+    values = np.asarray(values, "f8")
+    steps = np.diff(values[~np.isnan(values)])
     return int((steps > 0).all()) - int((steps < 0).all())

@@ -29,7 +29,6 @@ from stratus.model import surfaces, vectors
 from stratus.model.definition import Model
 from stratus.model.rows import packed
 from stratus.model.statistics import LARGEST, by_name
-from stratus.placing.horizontal import PLACES
 from stratus.time_axis import TimeAxis, is_time
 
 
@@ -155,7 +154,7 @@ def _description(model: Model, source: Initial, grid: Grid) -> dict[str, Any]:
     metadata = {
         "fields": field_attributes(model, source, grid),
         "coordinates": grid.to_metadata() if source.grid else {},
-        "attributes": source.labels.attributes() | {PLACES: source.places},
+        "attributes": source.labels.attributes() | source.places,
     }
     state = {"state": vectors.described(model.state, model.missing_state)}
     return {"shape": grid.shape, "periodic": grid.periodic, "model": state, "metadata": metadata}
