@@ -74,6 +74,43 @@ def test_a_forecast_whose_start_has_changed_is_made_again(office, later_batches)
     assert all(it.exists() for it in office.exports.iterdir())
 
 
+@pytest.mark.parametrize(("bad", "commit"), [(1, 1), (2, 1), (3, 1), (3, 3)])
+def test_a_file_that_a_fork_was_made_without_is_not_sent_again(office, bad, commit):
+    values = [1, 10, 100]
+    for hour, value in enumerate(values, 1):
+        office.deliver(f"{hour}.parquet", [value], hour + 1)
+    office.run(4)
+    office.name += "-mended"
+    office.sim.fork(office.name, commit, without=[f"{bad}.parquet"], later_batches=True)
+    for hour in 5, 6:
+        office.run(hour)
+    assert office.totals()[-1] == 111 - values[bad - 1]
+    assert "made without it" in office.reason(f"{bad}.parquet")
+
+
+def test_the_service_goes_back_to_a_simulation_whose_fork_is_gone(office):
+    office.deliver("a.parquet", [1], 1)
+    office.run(2)
+    office.name = (fork := office.sim.fork(f"{office.name}-mended")).name
+    office.deliver("b.parquet", [10], 3)
+    office.run(4)
+    # As after a return to a backup from before the fork.
+    fork.delete()
+    office.name = office.sim.name
+    office.run(5)
+    assert (office.totals(), office.analyses("superseded")) == ([1, 1, 11, 11, 11], [])
+
+
+def test_it_does_not_go_back_to_commits_that_the_fork_has_replaced(office):
+    spoil_second_cycle(office)
+    fork = office.sim.fork(office.name, 1)
+    office.run(3)
+    fork.delete()
+    office.name = office.sim.name
+    with pytest.raises(stratus.ConflictError, match=f"has fed {fork.name}"):
+        office.run(4)
+
+
 def test_a_fork_that_was_run_with_such_a_forecast_is_not_published(office):
     spoil_second_cycle(office)
     fork = office.sim.fork(office.name, 1, without=["2.parquet"], later_batches=True)

@@ -140,18 +140,27 @@ def _open(cluster: Cluster, define: Define, site: Site, accepts_older: bool) -> 
         return simulation._fenced()
     try:
         found = cluster.open(settings.name)
-    except errors.NotFoundError:
-        if known[0] == settings.name:
-            raise
-        raise recognition.refusal(settings, known[0]) from None
+    except errors.NotFoundError as missing:
+        if known[0] != settings.name:
+            raise recognition.refusal(settings, known[0]) from None
+        for name, _ in journal.former()[:1]:
+            advice = f"If the cluster has gone back to before it replaced {name}, give that name."
+            raise errors.NotFoundError(f"{missing}. {advice}") from None
+        raise
     if found.status()["status"] == "restoring":
         raise NotNowError(f"{settings.name} is being restored")
-    if (is_new := found.identity != known[1]) and not recognition.is_fork(found, journal):
+    is_new = found.identity != known[1]
+    is_former = is_new and recognition.is_former(found, journal)
+    if is_new and not (is_former or recognition.is_fork(found, journal)):
         raise recognition.refusal(settings, known[0])
     if (simulation := define(cluster, False)._fenced()).identity != found.identity:
         raise NotNowError(f"{settings.name} has just been replaced")
-    if is_new:
+    if is_former:
+        log.warning("%s is gone, so %s takes its place again", known[0], settings.name)
+        recognition.follow_former(simulation, journal)
+    elif is_new:
         log.warning("the fork %s takes the place of %s", settings.name, known[0])
-        recognition.follow_fork(simulation, journal)
+        for id in recognition.follow_fork(simulation, journal):
+            site.inbox.explain(id, f"The fork {settings.name} was made without it.")
     recognition.check_history(simulation, journal, settings, accepts_older)
     return simulation

@@ -108,7 +108,9 @@ class Journal:
         """The name and identity of each simulation that a fork has replaced, newest first."""
         return self._run("select name, identity from former order by rowid desc")
 
-    def follow(self, name: str, identity: str, origin: str, commit: int, sequence: int) -> None:
+    def follow(
+        self, name: str, identity: str, origin: str, commit: int, sequence: int, without: list[str]
+    ) -> None:
         """Describes a fork from now on. It has what came before this commit and this sequence.
 
         To the journal, that is a restore to a chosen commit. A fork counts its own from 0.
@@ -132,6 +134,12 @@ class Journal:
         with self._lock, self._database:
             for statement in statements:
                 self._database.execute(statement, values)
+            self._database.executemany("delete from batches where id = ?", zip(without))
+
+    def batches_between(self, start: int, stop: int) -> list[tuple[str, int]]:
+        """The id and sequence of each batch from sequence `start` to before `stop`."""
+        query = "select id, sequence from batches where sequence >= ? and sequence < ?"
+        return self._run(query, start, stop)
 
     def origin(self) -> str | None:
         """The simulation's first digest and its seed, once those are known."""

@@ -3,12 +3,18 @@
 Its identity is not enough, since the simulations of storage format 9 share theirs between clusters.
 """
 
+import contextlib
+from typing import Any
+
+from stratus.client.assignment import FORECAST_ID
 from stratus.client.simulation import Simulation
-from stratus.errors import ConflictError
+from stratus.errors import AccessError, ConflictError, ExpiredError, InvalidError, NotFoundError
 from stratus.service.journal import Cycle, Journal
 from stratus.service.lineage import by_identity, first_commit
 from stratus.service.publishing import described
 from stratus.service.settings import Settings
+
+_REFUSALS = AccessError, ConflictError, ExpiredError, InvalidError, NotFoundError
 
 
 def refusal(settings: Settings, name: str | None = None) -> ConflictError:
@@ -49,11 +55,53 @@ def is_fork(found: Simulation, journal: Journal) -> bool:
     return bool(ack and (ack.id, ack.first_iteration, ack.sequence) == last)
 
 
-def follow_fork(fork: Simulation, journal: Journal) -> None:
-    """Has the cycles after a fork's first commit repeated, as if that had been restored."""
+def is_former(found: Simulation, journal: Journal) -> bool:
+    """Whether a fork had replaced this simulation, and the cluster has gone back to before that."""
+    present = journal.simulation()
+    if not present or found.identity not in (identity for _, identity in journal.former()):
+        return False
+    is_gone = by_identity(found, present[1]) is None
+    return is_gone and not _first_changed(found, journal, found.committed)
+
+
+def follow_fork(fork: Simulation, journal: Journal) -> list[str]:
+    """Has the cycles after a fork's first commit repeated, as if that had been restored.
+
+    Returns the files that it was made without, which the journal forgets.
+    """
     start = next(fork._commits(0, None))
+    without = _left_out(fork, start, journal)
     place = start["iteration"], start["sequences"][0]
-    journal.follow(fork.name, fork.identity, _origin(fork), *place)
+    journal.follow(fork.name, fork.identity, _origin(fork), *place, without)
+    return without
+
+
+def _left_out(fork: Simulation, start: dict[str, Any], journal: Journal) -> list[str]:
+    """The later files that a fork lacks, if it has taken the later batches."""
+    later = start["sequences"][1], fork.status()["batch_count"]
+    known = dict(journal.batches_between(*later))
+    kept = {ack.sequence: ack for ack in fork.batches(*later)}
+    gaps = [id for id, sequence in known.items() if sequence not in kept and not fork.batch(id)]
+    has_later = any(
+        known.get(it.id) == it.sequence and it.first_iteration > start["iteration"]
+        for it in kept.values()
+    )
+    if gaps and not has_later and (parent := journal.simulation()):
+        # The fork may have left out all of them. Only the call that made it can be repeated.
+        asked = {"name": fork.name, "iteration": start["iteration"], "without": gaps}
+        with contextlib.suppress(*_REFUSALS):
+            route = f"/v1/simulations/~{parent[1]}/fork"
+            fork._transport.change("POST", route, asked | {"later_batches": True}, kind="create")
+            has_later = True
+    # A forecast is made again.
+    return [id for id in gaps if has_later and not FORECAST_ID.fullmatch(id)]
+
+
+def follow_former(former: Simulation, journal: Journal) -> None:
+    """Has the cycles after its newest commit repeated, as after any restore."""
+    status = former.status()
+    place = status["committed"], status["batch_count"]
+    journal.follow(former.name, former.identity, _origin(former), *place, [])
 
 
 def check_history(
