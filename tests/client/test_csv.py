@@ -267,7 +267,11 @@ def test_other_units_that_a_file_states_have_it_refused(top, complaint, tmp_path
 
 
 @pytest.mark.parametrize(
-    "title", ["# Time zone: America/Chicago", "All times CDT", "# tz=-5", "Logger (GMT-05:00)"]
+    "title",
+    [
+        *("# Time zone: America/Chicago", "All times CDT", "# tz=-5", "Logger (GMT-05:00)"),
+        *("Times in HKT", "Japan Standard Time"),
+    ],
 )
 def test_a_file_that_names_a_time_zone_needs_it_stated(read, title):
     content = f"{title}\n" + with_times("2026-05-01T07:00", "2026-05-13T01:00")
@@ -286,6 +290,14 @@ def test_a_file_that_names_a_time_zone_needs_it_stated(read, title):
 )
 def test_a_title_that_contradicts_nothing_is_skipped(read, title):
     assert read(f"{title}\n{CLEAN}") == ROWS
+
+
+@pytest.mark.parametrize("header", ["time_cst", "time (HKT)", "Time ET", "t+08:00", "time_utc+8"])
+def test_a_header_that_names_a_time_zone_needs_it_stated(read, header):
+    content = with_times("2026-05-01T07:00", "2026-05-13T01:00").replace("time", header, 1)
+    with pytest.raises(stratus.InvalidError, match="have no time zone"):
+        read(content, columns={"time": header})
+    assert read(content, columns={"time": header}, timezone="-05:00") == ROWS
 
 
 def test_a_level_is_in_the_units_that_the_title_gives_it(tmp_path):

@@ -34,15 +34,22 @@ _ABOVE_GROUND = re.compile(r"(?i)\bagl\b|above (the )?(ground|surface)|\bdepth\b
 #: These name a zone wherever they stand.
 _ZONE = re.compile(
     r"\b(?:Africa|America|Asia|Atlantic|Australia|Canada|Europe|Indian|Pacific|US)/[A-Z][a-z]\w+"
-    r"|\b(?:UTC|GMT) ?[-+\u2212] ?0?[1-9][\d:]*"
+    r"|\b(?i:UTC|GMT) ?[-+\u2212] ?0?[1-9][\d:]*"
     r"|(?i:\blocal[ _](?:(?:standard|daylight|solar)[ _])?(?:time|date)"
-    r"|\b(?:eastern|central|mountain|pacific|european) (?:standard |daylight |summer )?time"
+    r"|\b(?:eastern|central|mountain|pacific|european|beijing|moscow) time"
+    r"|\b\w+ (?:standard|daylight|summer) time"
     r"|\b(?:time[ _-]?zone|tz|utc[ _]offset)\W{0,2}[:=]"
     r"[\s\"',;]*+(?!utc|gmt|z\b|etc/|\+?0[0:]*\b)\S+)"
 )
 #: These name one only where times are spoken of.
-_SHORT_ZONE = re.compile(
-    r"\b(?:[ECMPAHN][SD]T|AK[SD]T|A[ECW][SD]T|NZ[SD]T|[CE]ES?T|MES?Z|[BIJKL]ST|LT|(?i:local))\b"
+_SHORT_ZONES = (
+    r"[ECMPAHN][SD]T|AK[SD]T|A[ECW][SD]T|NZ[SD]T|[CE]ES?T|MES?Z|[BGIJKL]ST|LT|[EWC]AT|SAST|MS[KD]"
+    r"|(?:HK|SG|PH|PK|MY|IC|NP|BJ|TR|BR|CL|CO|IRS|ID)T|WI(?:B|TA?)|(?i:local)"
+)
+_SHORT_ZONE = re.compile(rf"\b(?:{_SHORT_ZONES})\b")
+#: The cells of a column of times speak of nothing else, so they may have more, and in any case.
+_OWN_ZONE = re.compile(
+    rf"(?i)\b(?:{_SHORT_ZONES}|[ECMP]T|WEST|ART|PET)\b|(?<![\d:])[-+](?!00:?00)[01]\d:?[034][05]\b"
 )
 _OF_TIMES = re.compile(r"(?i)time|zone|\btz\b|\bhours?\b")
 
@@ -120,5 +127,6 @@ def zone_in(lines: Sequence[str], cells: Sequence[str]) -> str | None:
     """The words by which a title, or a column's own cells, name another zone than UTC."""
     cells = [*cells, *(cell.replace("_", " ") for cell in cells)]
     of_times = [line for line in lines if _OF_TIMES.search(line)]
-    found = [*map(_ZONE.search, [*cells, *lines]), *map(_SHORT_ZONE.search, [*cells, *of_times])]
+    found = [*map(_ZONE.search, [*cells, *lines]), *map(_OWN_ZONE.search, cells)]
+    found += map(_SHORT_ZONE.search, of_times)
     return next((it[0] for it in found if it), None)
