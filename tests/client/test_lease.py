@@ -102,3 +102,21 @@ def test_a_first_read_holds_no_lock_that_a_forked_process_could_inherit():
             assert pool.submit(read, Recorder()).result(timeout=60) == bytes(16)
         finally:
             may_answer.set()
+
+
+def test_a_tag_that_moves_while_its_commit_is_leased_is_looked_up_again():
+    class Moving(Recorder):
+        commit = 0
+
+        def send(self, request, _timeout_s=None):
+            if (commit := self.commit + 1) <= 3:
+                self.commit = commit
+                raise errors.ExpiredError(f"commit {commit - 1} has expired")
+            return super().send(request)
+
+        def json(self, method, path, **_):
+            if method == "POST":
+                raise errors.NotFoundError("there is no archive")
+            return {"tags": {"a:b": self.commit}}
+
+    assert Lease(Moving(), "/a", "a%3Ab").iteration == 3

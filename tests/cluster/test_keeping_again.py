@@ -387,8 +387,9 @@ def test_a_hold_of_the_last_release_is_a_tag_like_any_other(cluster, name):
 def test_an_assignment_counts_once_although_its_source_has_expired(cluster, name):
     def script():
         sim = halving(cluster, name, retention=1)
-        state = sim.run(10)
-        ack = sim.assign({"t": state.t if sim.batch("forecast") else 0}, id="forecast")
+        # The first run holds no result, which would keep commit 10.
+        sim.run(10)
+        ack = sim.assign({"t": sim.run(10).t if sim.batch("forecast") else 0}, id="forecast")
         sim.run(150)
         after_expiry(sim, 10)
         return ack
