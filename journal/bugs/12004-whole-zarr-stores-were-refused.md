@@ -4,7 +4,7 @@ Status: current
 
 Area: files and the filter
 
-**How it showed.** An outside test of the fixes gave a table whose `z` was 0 in every row, and one whose first chunk had only the first time. Both were refused as damaged. The bug was never released.
+**How it showed.** An outside test of the fixes noted that a table whose `z` was 0 in every row was refused as damaged. So was one whose first chunk had only the first time. The bug was never released.
 
 **Cause.** Zarr writes no chunk of zeros, and that looks like a chunk that is lost.
 

@@ -4,7 +4,7 @@ Status: current
 
 Area: files and the filter
 
-**How it showed.** A review of the fix of bug 11323 found it. The bug was never released.
+**How it showed.** The author of the fix of bug 11323 listed it as that fix's cost. The bug was never released.
 
 **Cause.** Any difference was excused in a NetCDF-4 variable with no fill value, since its unwritten cells read as stale memory.
 

@@ -256,3 +256,13 @@ def test_a_fork_without_a_moved_file_takes_it_once(sim, tmp_path):
     fork = sim.fork(f"{sim.name}-fork", without="a.csv", later_batches=True)
     assert fork.ingest(new) == fork.ingest(tmp_path)
     assert fork.run(1)["θ"][1] == 0.25
+
+
+def test_a_fork_without_a_file_takes_all_its_copies_once(sim, tmp_path):
+    sim.ingest(first := written(tmp_path / "a.csv"))
+    for name in "b.csv", "c.csv":
+        sim.ingest(shutil.copy(first, tmp_path / name), if_equal="same")
+    fork = sim.fork(f"{sim.name}-fork", without="a.csv", later_batches=True)
+    first.unlink()
+    fork.ingest(tmp_path)
+    assert fork.run(1)["θ"][1] == 0.25

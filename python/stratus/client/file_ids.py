@@ -11,7 +11,6 @@
 import contextlib
 import json
 import os
-import re
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import cache
@@ -20,11 +19,13 @@ from typing import Any, NamedTuple, Protocol
 
 from stratus.bounded_map import bounded_map
 from stratus.client.stored_batches import (
+    DIGITS,
     INDEXING,
     PATH_MARK,
     Known,
     Sighting,
     StoredBatches,
+    dated_key,
     mixed,
     short_hash,
 )
@@ -129,23 +130,23 @@ class FileIds:
         """The choice, or else the matches that stand in its way."""
         digest, source, stored = self.hashes(file).digest, self._source(file), self._stored
         answer = self._answer(file)
-        # The id of a file that was called new tells a repeated call from an equal later file.
-        written = self.hashes(file).changed_ns if answer == "new" else ""
-        suffix = f"@{short_hash(f'{digest}{source}{written}')[:8]}"
+        new_key = dated_key(digest, source, self.hashes(file).changed_ns)
         # This may read the file, so it is done without the lock.
         alike = set() if answer == "new" or self._repeated(file) else self._with_rows(file)
         with INDEXING:
             if name := self._repeated(file):
                 names = [*stored.from_path(source).values()]
-                is_last = name.endswith(suffix) if answer == "new" else [name] == names[-1:]
+                is_last = new_key in stored.keys if answer == "new" else [name] == names[-1:]
                 if names and not is_last and answer != "same":
                     return {name: _WRITTEN_AGAIN}
                 return Choice(name, name not in stored.leading or bool(stored.leading[name][1].key))
             key = mixed(digest, source) if digest in stored.keys else digest
-            marks = {"key": key, "source": source}
+            marks = {"key": new_key if answer == "new" else key, "source": source}
             if answer == "new" or not (matches := self._matches(file, alike)):
                 is_taken = file.name in stored.leading or stored.parts(file.name)
-                return Choice(file.name + suffix * bool(is_taken or written), False, marks)
+                return Choice(
+                    f"{file.name}@{marks['key'][:8]}" if is_taken else file.name, False, marks
+                )
             if not answer:
                 return matches
             # Equal files that were moved together each get a stored file of their own.
@@ -171,7 +172,7 @@ class FileIds:
         """The stored name of rule 1."""
         hashes, earlier = self.hashes(file), self._stored.from_path(self._source(file))
         if earlier or file.name not in self._stored.leading:
-            return earlier.get(hashes.digest)
+            return earlier.get(hashes.digest[:DIGITS])
         if (known := self._stored.leading[file.name][1]).key:
             return file.name if known.source == hashes.named(file.path.name) else None
         # With no digest, the rows are compared when the file is sent.
@@ -248,7 +249,7 @@ def _base_name(name: str) -> str:
 
 
 def _links(name: str, known: Known, *, is_repeated: bool) -> list[tuple[str, Any]]:
-    own = re.sub(r"@[0-9a-f]{8}$", "", name)
+    own = name.removesuffix(f"@{(known.key or '')[:8]}")
     links: list[tuple[str, Any]] = [("stem", stem(_base_name(own)))]
     if is_repeated:
         # With no digest, the file that has its id may yet prove to be another.

@@ -2,7 +2,7 @@
 
 A file's first batch has a `source`, which is a hash of the file's path, and a `key`. The key is a
 hash of the file's bytes. The cluster takes each key once, so the key of a later file with the same
-bytes is mixed with its source.
+bytes is mixed with its source. That of a file which the caller has called new is a `dated_key`.
 
 A file that the caller has called the same as a stored one leaves a batch with no rows, whose id
 names that stored file, and which has the source and the key of its own path and bytes.
@@ -25,6 +25,8 @@ from stratus.locks import ProcessLock
 PART_ID = re.compile(r"(.+)#(0|[1-9][0-9]*)")
 #: It tells the hash of a path from a source of 0.3.0.
 PATH_MARK = "f11e"
+#: Digests are compared by this many of their first digits.
+DIGITS = 11
 _ANSWER_ID = re.compile(r"same-([0-9a-f]{16})-[0-9a-f]{16}")
 
 #: While this is held, no index changes.
@@ -42,6 +44,11 @@ def short_hash(text: str) -> str:
 def mixed(key: str, source: str) -> str:
     """Mixing twice gives the key again."""
     return f"{int(key, 16) ^ int(source, 16):016x}"
+
+
+def dated_key(digest: str, source: str, changed_ns: int) -> str:
+    """Its last digits tell a repeated call from one for an equal later file at the same path."""
+    return mixed(digest, source)[:DIGITS] + short_hash(str(changed_ns))[DIGITS:]
 
 
 def answer_id(name: str, key: str) -> str:
@@ -117,8 +124,8 @@ class StoredBatches:
             name, start = match[1], int(match[2])
             self._parts.setdefault(name, {})[start] = rows
         if known.key and (match := _ANSWER_ID.fullmatch(name)):
-            # A fork may have left out the file that it names.
-            name, rows = self._by_hash.get(match[1], f"{name}-rows"), 1
+            # A fork may have left out the file that it names. All its copies then get one name.
+            name, rows = self._by_hash.get(match[1], f"same-{match[1]}-rows"), 1
         elif known.key or known.is_from_earlier_release or stem(name) != name:
             first_row, first = self.leading.get(name, (start, None))
             if not first or (rows and (start < first_row or not first.ack.sent_rows)):
@@ -128,7 +135,7 @@ class StoredBatches:
             source = known.source or ""
             self.keys.add(key)
             digests = (key, mixed(key, source)) if known.has_path else (source,)
-            for digest in digests:
+            for digest in (it[:DIGITS] for it in digests):
                 self._by_source.setdefault(source, {})[digest] = name
                 if rows:
                     seen = Sighting(name, source, known.ack.sequence)
@@ -144,4 +151,4 @@ class StoredBatches:
 
     def with_digest(self, digest: str) -> set[Sighting]:
         """Where these bytes have been seen, unless they have no rows."""
-        return self._by_digest.get(digest, set()).copy()
+        return self._by_digest.get(digest[:DIGITS], set()).copy()
