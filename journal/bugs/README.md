@@ -785,6 +785,12 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11610](11610-the-command-left-out-a-file-beyond-until.md) The command left out a file beyond `--until`
 - [11611](11611-tags-of-a-repeated-script.md) A repeated script was refused its tag, or got another
 - [11612](11612-a-new-file-was-dropped-for-its-paths-older-bytes.md) A new file was dropped for its path's older bytes
+- [12000](12000-a-rewritten-path-lost-a-day.md) A rewritten path lost a day that equalled an earlier one
+- [12001](12001-a-sweep-resumed-another-cases-fork.md) A sweep resumed on another case's fork
+- [12002](12002-a-script-went-on-without-its-mended-batch.md) A script went on without its mended batch
+- [12003](12003-the-result-of-a-run-lost-its-commit.md) The Dataset that `run` returned lost its commit
+- [12010](12010-copies-counted-in-a-fork-without-their-file.md) In a fork without a file, each of its copies counted
+- [12012](12012-a-tag-that-moved-gave-an-expired-commit.md) A tag that moved during a read gave `ExpiredError`
 
 ## Files and the filter
 
@@ -879,6 +885,10 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11313](11313-on-a-mesh-a-row-that-reached-no-cell-counted-as-assimilated.md) On a mesh, a row that reached no cell counted as assimilated
 - [11314](11314-a-row-beside-a-narrow-bay-was-off-the-mesh.md) A row beside a narrow bay was off the mesh
 - [11323](11323-an-unwritten-variable-stopped-every-write.md) An unwritten variable stopped every write of member files
+- [12004](12004-whole-zarr-stores-were-refused.md) Whole Zarr stores were refused
+- [12006](12006-unfilled-variables-were-not-compared.md) Damage to an unfilled variable of a member file was not noticed
+- [12007](12007-an-assignment-passed-upside-down.md) An assignment passed upside down on numbered levels
+- [12011](12011-zones-in-a-csv-header.md) CSV times were taken as UTC under some spellings of a zone
 
 ## The archive
 
@@ -1002,6 +1012,9 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11440](11440-a-new-file-with-a-freed-inode-was-dropped.md) A new file that got a freed inode was dropped
 - [11441](11441-a-refused-fork-locked-the-service-out.md) A refused fork locked the service out of its own simulation
 - [11442](11442-a-csv-file-that-had-counted-was-refused.md) After a restore, a CSV file that 0.3.0 had taken stopped all cycles
+- [12005](12005-a-counted-csv-file-got-units.md) After a restore, a CSV file that had counted got other units
+- [12008](12008-a-fork-got-the-file-that-it-was-made-without.md) The service sent a fork the file that it was made without
+- [12009](12009-a-backup-from-before-a-fork-stopped-the-service.md) A backup from before a fork stopped the service
 
 ## Tools for operators
 
