@@ -113,7 +113,9 @@ impl Admission {
         else {
             return 0;
         };
-        spare / 2 / self.places.len() as u64 / need.iteration_bytes().max(1)
+        // Several runs leave half, since the need of each may grow while the others hold their parts.
+        let parts = if self.places.len() == 1 { 1 } else { 2 * self.places.len() as u64 };
+        spare / parts / need.iteration_bytes().max(1)
     }
 
     /// Whether a run has iterations to go, and no memory for them.
