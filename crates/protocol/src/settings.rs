@@ -104,3 +104,8 @@ pub const SMALL_MESSAGES_DIVISOR: u64 = 4;
 pub const SEND_POLL_PERIOD: Duration = Duration::from_millis(5);
 /// How many recent iteration times are kept for each simulation.
 pub const MAX_ITERATION_TIMES: usize = 200;
+
+// Used by `worker/outbox.rs` and `coordinator/health`.
+
+/// A disk is late once a write has waited for this long. At full size a flush usually takes 0.1 s.
+pub const LATE_WRITE: Duration = Duration::from_millis(400);

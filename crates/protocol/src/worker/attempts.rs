@@ -116,7 +116,7 @@ impl IterationWork {
     }
 
     /// Reports a step's receipt once its block is flushed. Returns whether the task is finished.
-    async fn conclude(&self, block: Block, outcome: Outcome) -> bool {
+    pub(super) async fn conclude(&self, block: Block, outcome: Outcome) -> bool {
         match self.confirm(block).await {
             true => self.report_samples(block).await,
             false => outcome == Outcome::Final,
@@ -125,6 +125,7 @@ impl IterationWork {
 
     /// Waits for a block that is being written, and reports its receipt if it was flushed.
     pub(super) async fn confirm(&self, block: Block) -> bool {
+        let _unflushed = self.note_unflushed(block);
         let flushed = storage::flushed(&self.cx.store, Name::Block(self.id(block))).await;
         flushed.iter().for_each(|label| self.report(BlockResult::Inputs(block, label.inputs)));
         let receipt =
