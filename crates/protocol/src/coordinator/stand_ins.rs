@@ -12,21 +12,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use super::receipts::Receipts;
-use super::settings::{STAND_IN_ITERATIONS, STAND_IN_TIMEOUT};
+use super::settings::{STAND_IN_ITERATIONS, STAND_IN_PATIENCE, STAND_IN_TIMEOUT};
 use super::view::RunView;
 use crate::ledger::{Holders, Member, Placement};
 use crate::message::DataRequest;
 use crate::peers::call;
-use crate::{Iteration, Ledger, Name, NodeId};
+use crate::{Iteration, Ledger, Name, NodeId, Time};
 
 /// The stand-ins of one run.
 #[derive(Default)]
 pub(super) struct StandIns {
     /// The nodes whose disks are stalled, and whose blocks get stand-ins.
-    pub covered: BTreeSet<NodeId>,
+    covered: BTreeSet<NodeId>,
+    /// When the last of them began to.
+    began: Time,
 }
 
 impl StandIns {
+    /// The nodes whose stalled disks hold up nothing, if the next commit has been due since `due_since`.
+    pub fn relieved(&self, due_since: Option<Time>, now: Time) -> impl Iterator<Item = NodeId> {
+        let works = due_since.is_some_and(|it| now < it.max(self.began) + STAND_IN_PATIENCE);
+        self.covered.iter().copied().filter(move |_| works)
+    }
+
     /// Sends the requests that are due. `computed` iterations after `done` have had all their steps.
     pub fn review(
         &mut self,
@@ -49,6 +57,7 @@ impl StandIns {
         let left = run.opened() - done - computed;
         let is_due = computed >= STAND_IN_ITERATIONS || computed > 0 && left < STAND_IN_ITERATIONS;
         for &node in stalled.iter().filter(|&&it| is_due && self.covered.insert(it)) {
+            self.began = view.cx.rt.now();
             tracing::info!(node = node.0, done, "other nodes flush the blocks of a stalled disk");
         }
 

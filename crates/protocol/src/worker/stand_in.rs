@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stratus_grid::Block;
 
 use super::attempts::Outcome;
+use super::settings::MAX_UNFLUSHED_ITERATIONS;
 use super::{IterationWork, RunningTasks, Worker};
 use crate::message::BlockResult;
 use crate::runtime::{OnDrop, Signal, join_each};
@@ -40,18 +41,21 @@ impl StandIns {
 }
 
 /// Posts the blocks that wait for this node's disk, if that is late. Commits that go on without the disk
-/// leave their records in memory, so this ends when writes have their share of the pool.
+/// leave their records in memory, so this ends when writes have their share of the pool, or are too many.
 pub(crate) fn report_unflushed(cx: &Worker) {
     if cx.rt.write_age() < LATE_WRITE || cx.pool.is_over_share(MemoryUse::Writes) {
         return;
     }
-    for (run, id) in cx.stand_ins.unflushed.take() {
-        let Some(label) = cx.store.catalog.borrow().label(Name::Block(id)).cloned() else {
-            continue;
-        };
+    let catalog = cx.store.catalog.borrow();
+    let is_writing = |name| catalog.label(name).is_some() && !catalog.is_flushed(name);
+    let may_wait = |(_, id): &(RunId, BlockId)| {
+        !id.earlier(MAX_UNFLUSHED_ITERATIONS).map(Name::Block).is_some_and(is_writing)
+    };
+    for (run, id) in cx.stand_ins.unflushed.borrow_mut().extract_if(.., may_wait) {
+        let Some(label) = catalog.label(Name::Block(id)) else { continue };
         let post = |result| cx.outbox.post(run, id.iteration, result);
         post(BlockResult::Inputs(id.block, label.inputs));
-        post(BlockResult::Unflushed(id.block, label.summary, label.author));
+        post(BlockResult::Unflushed(id.block, label.summary.clone(), label.author));
     }
 }
 
