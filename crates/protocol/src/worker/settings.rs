@@ -77,7 +77,7 @@ pub const MIN_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most machines that are asked in turn for a second result.
 pub const MAX_CHECKERS: usize = 2;
 
-// Used by `stand_in.rs`.
+// Used by `substitute.rs`.
 
 /// Commits run at most this far ahead of a node's disk. At full size that is 17 s, and 4 GB of records.
 pub const MAX_UNFLUSHED_ITERATIONS: u64 = 40;

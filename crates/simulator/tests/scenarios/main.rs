@@ -49,6 +49,7 @@ mod sharing;
 mod slack;
 mod slow_links;
 mod spans;
+mod stalled_disks;
 mod starting;
 mod starvation;
 mod statistics;

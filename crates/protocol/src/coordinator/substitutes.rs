@@ -2,9 +2,9 @@
 //!
 //! A commit needs each block on two machines, and any two will do. A node whose disk stalls still has
 //! its processor, memory and link, so it keeps its work. For each block that it has computed and cannot
-//! flush, a *stand-in* copies the record from the other holder. Whichever disk is first gives the receipt.
+//! flush, a *substitute* copies the record from the other holder. Whichever disk is first gives the receipt.
 //!
-//! The ledger learns of a stand-in only as a holder of a commit. So nothing has to be undone when the
+//! The ledger learns of a substitute only as a holder of a commit. So nothing has to be undone when the
 //! stall ends, and a request that is lost only leaves the commit waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,26 +12,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use super::receipts::Receipts;
-use super::settings::{STAND_IN_ITERATIONS, STAND_IN_PATIENCE, STAND_IN_TIMEOUT};
+use super::settings::{SUBSTITUTE_ITERATIONS, SUBSTITUTE_PATIENCE, SUBSTITUTE_TIMEOUT};
 use super::view::RunView;
 use crate::ledger::{Holders, Member, Placement};
 use crate::message::DataRequest;
 use crate::peers::call;
 use crate::{Iteration, Ledger, Name, NodeId, Time};
 
-/// The stand-ins of one run.
+/// The substitutes of one run.
 #[derive(Default)]
-pub(super) struct StandIns {
-    /// The nodes whose disks are stalled, and whose blocks get stand-ins.
+pub(super) struct Substitutes {
+    /// The nodes whose disks are stalled, and whose blocks get substitutes.
     covered: BTreeSet<NodeId>,
     /// When the last of them began to.
     began: Time,
 }
 
-impl StandIns {
+impl Substitutes {
     /// The nodes whose stalled disks hold up nothing, if the next commit has been due since `due_since`.
     pub fn relieved(&self, due_since: Option<Time>, now: Time) -> impl Iterator<Item = NodeId> {
-        let works = due_since.is_some_and(|it| now < it.max(self.began) + STAND_IN_PATIENCE);
+        let works = due_since.is_some_and(|it| now < it.max(self.began) + SUBSTITUTE_PATIENCE);
         self.covered.iter().copied().filter(move |_| works)
     }
 
@@ -46,16 +46,17 @@ impl StandIns {
         if self.covered.is_empty() && receipts.values().all(|it| it.unflushed.is_empty()) {
             return;
         }
-        // A stand-in takes memory and disk, and its record verifies nothing.
+        // A substitute takes memory and disk, and its record verifies nothing.
         let is_possible = !view.sim().definition.verifies_all
             && !coordinator.admission.borrow().is_short()
             && ledger.full_disks() == 0;
         let mut stalled = coordinator.health.borrow().stalled_disks(ledger);
         stalled.retain(|_| is_possible);
         self.covered.retain(|node| stalled.contains(node));
-        // A short stall is hidden by the open iterations, and a stand-in's first records are large.
+        // A short stall is hidden by the open iterations, and a substitute's first records are large.
         let left = run.opened() - done - computed;
-        let is_due = computed >= STAND_IN_ITERATIONS || computed > 0 && left < STAND_IN_ITERATIONS;
+        let is_due =
+            computed >= SUBSTITUTE_ITERATIONS || computed > 0 && left < SUBSTITUTE_ITERATIONS;
         for &node in stalled.iter().filter(|&&it| is_due && self.covered.insert(it)) {
             self.began = view.cx.rt.now();
             tracing::info!(node = node.0, done, "other nodes flush the blocks of a stalled disk");
@@ -81,7 +82,7 @@ impl StandIns {
                     choose(ledger, (placement, position), name, &holders, &stalled)
                 {
                     holders.push(node);
-                    receipts.add_stand_in(block, node);
+                    receipts.add_substitute(block, node);
                     copies.entry(node).or_default().push((iteration, block, source));
                 }
             }
@@ -91,7 +92,7 @@ impl StandIns {
         }
         copies
             .into_iter()
-            .for_each(|(node, it)| send(view, node, DataRequest::StandIn(view.id, it)));
+            .for_each(|(node, it)| send(view, node, DataRequest::Substitute(view.id, it)));
     }
 }
 
@@ -124,6 +125,6 @@ fn choose(
 fn send(view: &RunView, node: NodeId, request: DataRequest) {
     let cx = view.cx.clone();
     view.cx.rt.detach(async move {
-        cx.rt.timeout(STAND_IN_TIMEOUT, call(&cx, node, request, Bytes::new())).await;
+        cx.rt.timeout(SUBSTITUTE_TIMEOUT, call(&cx, node, request, Bytes::new())).await;
     });
 }
