@@ -2,10 +2,10 @@
 //! what the disks hold.
 
 use fastrand::Rng;
-use stratus_grid::Grid;
+use stratus_grid::{Dtype, Field, Grid, Schema};
 use stratus_protocol::ledger::Definition;
 use stratus_protocol::{Iteration, Request};
-use stratus_simulator::{HostId, Racks, World};
+use stratus_simulator::{HostId, Racks, World, model};
 
 use crate::relief::await_commit;
 use crate::scene::{SECOND, Scene, each_seed, receivers};
@@ -52,17 +52,15 @@ fn times_late(scene: &Scene) -> u32 {
 }
 
 #[test]
-fn a_run_ends_beside_a_stalled_disk_with_no_takeover_and_no_chain_decoded() {
+fn a_run_ends_beside_a_stalled_disk_with_no_takeover() {
     each_seed(|seed| {
         for from in [4, 10, LAST - 5] {
             let mut scene = scene(seed, SLOW_LINK);
             let row = [0.0f32, 12.0, 12.0, 0.0].map(f32::to_le_bytes).concat();
             scene.world.observe(scene.sim, "cycle", row).unwrap();
             let host = stall(&mut scene, 0, (from, LAST));
-            let decoded = total(&scene, |it| it.decoded_records);
             await_commit(&mut scene, LAST);
             assert_eq!(times_late(&scene), 0);
-            assert_eq!(total(&scene, |it| it.decoded_records), decoded);
             let last = scene.world.ledger().checkpoints[&scene.simulation().state(LAST)].clone();
             let node = scene.member(host).id;
             let mut blocks = last.plan().assignments.iter().zip(last.all_holders());
@@ -73,12 +71,32 @@ fn a_run_ends_beside_a_stalled_disk_with_no_takeover_and_no_chain_decoded() {
 }
 
 #[test]
+fn twins_keep_the_states_that_substitutes_will_ask_for() {
+    each_seed(|seed| {
+        // A twin of such blocks usually keeps three states.
+        let mut scene = scene_in(World::new(seed), seed, 10 * SLOW_LINK, |it| {
+            it.grid = Grid::new([1, 96, 96], [false; 3]).unwrap();
+            it.model.state =
+                Schema(["a", "b", "c", "d"].map(|it| Field::new(it, Dtype::I4)).into());
+            it.model.module = model::SMOOTH.to_vec().into();
+        });
+        scene.world.set_times(SECOND / 100, SECOND / 3000);
+        stall(&mut scene, 0, (12, 24));
+        let decoded = total(&scene, |it| it.decoded_records);
+        await_commit(&mut scene, 18);
+        assert!(!twinned(&scene).is_empty() && times_late(&scene) == 0);
+        assert_eq!(total(&scene, |it| it.decoded_records), decoded);
+    });
+}
+
+#[test]
 fn a_commit_on_substitutes_outlasts_the_other_holder_and_the_stalled_nodes_memory() {
     each_seed(|seed| {
         let mut scene = scene(seed, SLOW_LINK);
         let host = stall(&mut scene, 0, (LAST - 6, LAST));
         let other = twinned(&scene)[0].1.into_iter().find(|&it| it != host).unwrap();
         await_commit(&mut scene, LAST);
+        assert_eq!(times_late(&scene), 0);
         scene.world.cut_power(host);
         scene.world.destroy(other);
         scene.world.pass(3 * SECOND);
