@@ -49,7 +49,8 @@ impl Substitutes {
         // A substitute takes memory and disk, and its record verifies nothing.
         let is_possible = !view.sim().definition.verifies_all
             && !coordinator.admission.borrow().is_short()
-            && ledger.full_disks() == 0;
+            && ledger.full_disks() == 0
+            && run.open.iter().all(|it| it.chain_blocks > 0);
         let mut stalled = coordinator.health.borrow().stalled_disks(ledger);
         stalled.retain(|_| is_possible);
         self.covered.retain(|node| stalled.contains(node));
