@@ -528,3 +528,6 @@ These decisions explain today's design.
 - [11100](11100-where-repair-spent-its-time.md) Where repair spent its time on saturated processors
 - [11104](11104-three-failures-whose-output-was-lost.md) Three failures whose output was lost
 - [11800](11800-a-second-reading-of-changed-tests.md) A second reading of changed tests
+- [12200](12200-a-wider-window-behind-input.md) A wider window behind a cycle's first iteration
+- [12201](12201-substitutes-for-a-stalled-disk.md) Substitutes for a stalled disk
+- [12202](12202-what-a-second-lost-rack-cost.md) What a second lost rack cost
