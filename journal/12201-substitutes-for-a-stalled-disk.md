@@ -34,7 +34,7 @@ The last needs no new entry, format or way to recover: a *substitute* is a secon
 ## Measurements
 
 Twelve simulated machines, a cycle of 50 iterations of about 0.35 s, in which most blocks have no twin. The figures are the seconds added to a calm cycle of the same build, as the mean of three worlds.
-A different history alone moves one by up to 1 s. The simulated disk wakes once a second, and its reads hang too.
+Any new message gives a world another history, which alone moved its calm cycle by up to 2.3 s. The simulated disk wakes once a second, and its reads hang too.
 
 | the stall begins at commit | stall, s | 7eddf217's rules | with the wider window | and substitutes | and the later verdict |
 |---|---|---|---|---|---|
@@ -48,7 +48,8 @@ A different history alone moves one by up to 1 s. The simulated disk wakes once 
 | | 5 | 4.0 | 4.0 | 0.1 | 0.1 |
 | | 14 | 6.2 | 6.2 | 0.1 | 0.1 |
 
-Keeping the twins' states gained no time here. In one of six worlds with twins it saved decoding 28 records.
+A build whose twins keep no states had other histories. It added 1.2, 1.8 and 2.6 s in the first three rows, mostly because no substitute began in one world, and at most 0.5 s in the others.
+So keeping those states has no measured gain in time. In one of six worlds with twins it saved decoding 28 records.
 
 On eight real nodes of one busy machine, with links of 40 MB/s, flushes on one node stalled for 5 s from commit 24. The longest gap between commits fell from 5.1 s to 1.9, with no takeover. That is one run of each.
 
