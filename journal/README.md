@@ -531,3 +531,4 @@ These decisions explain today's design.
 - [12200](12200-a-wider-window-behind-input.md) A wider window behind a cycle's first iteration
 - [12201](12201-substitutes-for-a-stalled-disk.md) Substitutes for a stalled disk
 - [12202](12202-what-a-second-lost-rack-cost.md) What a second lost rack cost
+- [12400](12400-where-0-3-0s-forecast-day-goes.md) Where the time of 0.3.0's forecast day goes
