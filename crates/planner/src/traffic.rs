@@ -11,7 +11,7 @@ use crate::cost::Costs;
 use crate::granularity::halo_share;
 use crate::tiling::WorkUnit;
 use crate::workers::Workers;
-use crate::{Assignment, Problem};
+use crate::{Assignment, Capacity, Problem};
 
 /// The part of a link's tested rate that an iteration can use. Records come in bursts, and from few
 /// peers at a time.
@@ -56,14 +56,15 @@ struct ByteCost {
 
 impl<'a> Traffic<'a> {
     pub fn new(problem: &'a Problem<'a>, costs: &'a Costs, workers: &Workers) -> Traffic<'a> {
-        let nodes = problem.resources.nodes;
-        let mean_cores = nodes.iter().map(|it| it.cores).sum::<f64>() / nodes.len().max(1) as f64;
+        let cores = |it: &Capacity| Some(problem.resources.of(it.node)?.shared_cores(it.threads));
+        let cores = Vec::from_iter(problem.nodes.iter().filter_map(cores));
+        let mean_cores = cores.iter().sum::<f64>() / cores.len().max(1) as f64;
         let work_ns_per_s = 1e9 * mean_cores / costs.real_time(problem);
         let byte_ns = |worker_index| {
             let known = problem.resources.of(workers.node(worker_index));
             known.map_or_else(ByteCost::default, |it| {
                 let full_ns = work_ns_per_s / it.link_bytes_per_s;
-                let processor_ns = full_ns * (it.link_cores / it.cores).min(1.0);
+                let processor_ns = work_ns_per_s * it.byte_s(workers.threads_of(worker_index));
                 let link_ns = if it.has_wire { full_ns / USABLE_LINK } else { 0.0 };
                 let exposed_ns = link_ns * problem.resources.exposed_share;
                 ByteCost { serial_ns: processor_ns + exposed_ns, link_ns: link_ns - exposed_ns }
