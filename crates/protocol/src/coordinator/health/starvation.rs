@@ -59,16 +59,22 @@ impl Starvation {
         self.costs.update(loads.iter());
         let typical = median(loads.iter().map(Load::utilization).collect());
         let unit_s = (takeover / 2).max(MIN_TIMEOUT).as_secs_f64();
+        let excess = |load: &Load| {
+            let (own, explained) = (load.utilization(), self.costs.expected(load).max(typical));
+            (own > (STARVED_RATIO * explained).max(1.0 / STRAGGLER_RATIO))
+                .then_some(own - explained)
+        };
+        // The others wait once, however many nodes are starved at that time.
+        let at_once = loads.iter().filter_map(excess).count() as f64;
         for (&node, it) in &mut self.nodes {
             if !std::mem::take(&mut it.is_new) || !works(node) {
                 continue;
             }
-            let (own, elapsed) = (it.latest.utilization(), it.latest.elapsed_s / unit_s);
-            let explained = self.costs.expected(&it.latest).max(typical);
+            let elapsed = it.latest.elapsed_s / unit_s;
             it.lost = (it.lost - elapsed / loads.len() as f64).max(0.0);
-            if own > (STARVED_RATIO * explained).max(1.0 / STRAGGLER_RATIO) {
+            if let Some(excess) = excess(&it.latest) {
                 // One stall is never enough, however long it is.
-                it.lost += ((own - explained) * elapsed).min(1.0);
+                it.lost += (excess * elapsed).min(1.0) / at_once;
             }
         }
     }
@@ -128,6 +134,25 @@ mod tests {
         assert_eq!(after(&[STALLED; 2], 4 * SECOND), [false; 2]);
         let seldom = [&[STALLED][..], &[IDLE; 9]].concat().repeat(5);
         assert_eq!(after(&seldom, Duration::ZERO), [false; 2], "its cores are worth more");
+    }
+
+    #[test]
+    fn nodes_that_stall_at_the_same_time_share_the_blame() {
+        let left_out = |stalling: u32, stalls: usize| {
+            let (mut it, mut totals) = (Starvation::default(), [Load::default(); 400]);
+            for second in [IDLE, STALLED].repeat(stalls) {
+                for (node, total) in (0..).zip(&mut totals) {
+                    let (busy_s, cpu_s) = if node < stalling { second } else { IDLE };
+                    total.elapsed_s += 1.0;
+                    total.busy_s[PROCESSOR] += busy_s;
+                    total.work[PROCESSOR] += cpu_s;
+                    it.heard(NodeId(node), *total, SECOND / 10);
+                }
+                it.count(|_| true, SECOND);
+            }
+            std::iter::from_fn(|| it.exclude_worst(false, Time::ZERO)).count()
+        };
+        assert_eq!([left_out(1, 3), left_out(10, 3), left_out(10, 15)], [1, 0, 10]);
     }
 
     #[test]
