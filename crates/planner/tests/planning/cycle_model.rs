@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use stratus_planner::{
-    Assignment, BlockLoad, Capacity, Move, NodePace, Plan, observation_shares, relieve,
+    Assignment, BlockLoad, Budget, Capacity, Move, NodePace, Plan, observation_shares, relieve,
 };
 
 use crate::weather::Weather;
@@ -119,6 +119,7 @@ pub struct Cycle<'a> {
     states: Vec<Vec<State>>,
     machines: Vec<Machine>,
     transfers: Vec<Transfer>,
+    budget: Budget,
     now: f64,
     done: usize,
     due_s: f64,
@@ -172,6 +173,7 @@ impl<'a> Cycle<'a> {
             states,
             machines,
             transfers,
+            budget: Budget::default(),
             now: 0.0,
             done: 0,
             due_s: 0.0,
@@ -234,7 +236,7 @@ impl<'a> Cycle<'a> {
     fn moves(&mut self, relief: Relief) -> Vec<Move> {
         let load = |(block, assignment): (&Block, &Assignment)| BlockLoad {
             work: block.work_s,
-            cells: block.cells,
+            memory_bytes: 0.0,
             moved_bytes: block.rows * ROW_BYTES
                 + block.cells * if assignment.has_twin { STATE_BYTES } else { 40.0 },
             movable_from: match relief {
@@ -249,7 +251,9 @@ impl<'a> Cycle<'a> {
                 work_per_s: machine.efforts.map(|[s, work]| (work / s).sqrt()).iter().product(),
                 backlog: steps.map(|&(_, block)| self.blocks[block].work_s).sum(),
                 link_bytes_per_s: 1.5 * LINK_BYTES_PER_S,
-                max_cells: f64::INFINITY,
+                byte_s: BYTE_S / THREADS as f64,
+                spare_bytes: 0.0,
+                is_disk_behind: false,
             }
         };
         let loads = Vec::from_iter(self.blocks.iter().zip(&self.plan.assignments).map(load));
@@ -257,7 +261,9 @@ impl<'a> Cycle<'a> {
         for Machine { efforts: [recent, steady], .. } in &mut self.machines {
             (*recent, *steady) = (recent.map(|it| 0.7 * it), steady.map(|it| 0.94 * it));
         }
-        relieve(&self.plan, &loads, &paces, self.opened() as u64 + 1..=ITERATIONS as u64)
+        self.budget.earn(RELIEF_PERIOD_S, paces.len());
+        let unopened = self.opened() as u64 + 1..=ITERATIONS as u64;
+        relieve(&self.plan, &loads, &paces, unopened, &mut self.budget)
     }
 
     fn apply(&mut self, Move { position, from, assignment }: Move) {

@@ -7,13 +7,14 @@ use crate::weather::{Random, Shape, Weather, nodes};
 
 const AMPLE_CELLS: f64 = 1e9;
 const SHARE_CELLS: f64 = 8.0 * 5.04e6;
-const STORM: Resources<'static> = Resources {
+pub const STORM: Resources<'static> = Resources {
     nodes: &[],
     record_cell_bytes: 2.3,
     exposed_share: 0.21,
     halo_cell_bytes: 2.9,
     row_bytes: 0.8,
     last: None,
+    suits_previous: false,
 };
 
 fn plan_for(
@@ -52,7 +53,7 @@ fn storm(cycle: u32) -> Weather {
 }
 
 /// The share of the cells with twins, among those whose two holders are `wanted`.
-fn twinned(weather: &Weather, plan: &Plan, wanted: impl Fn(&[NodeId]) -> bool) -> f64 {
+pub fn twinned(weather: &Weather, plan: &Plan, wanted: impl Fn(&[NodeId]) -> bool) -> f64 {
     let mut cells = [0.0; 2];
     for it in plan.assignments.iter().filter(|it| wanted(&it.nodes[..2])) {
         cells[usize::from(it.has_twin)] += weather.grid.region(it.block).volume() as f64;

@@ -11,7 +11,7 @@ use crate::racks::located;
 use crate::weather::{Random, Shape, Weather};
 
 /// A factor whose logarithm is normal, with this standard deviation.
-fn factor(random: &mut Random, deviation: f64) -> f64 {
+pub fn factor(random: &mut Random, deviation: f64) -> f64 {
     let normal = (-2.0 * (1.0 - random.unit()).ln()).sqrt() * (TAU * random.unit()).cos();
     (deviation * normal).exp()
 }

@@ -301,6 +301,11 @@ impl Admission {
         Footprint::new(ledger, definition, (plan, halo_map), row_shares)
     }
 
+    /// The memory that `node` has for further blocks of a run, if it has any now.
+    pub fn spare_bytes_on(&self, id: RunId, node: NodeId) -> Option<u64> {
+        self.footprints.get(&id)?.spare_bytes(node)
+    }
+
     pub fn halo_map(&self, id: RunId) -> Option<&HaloMap> {
         self.halo_maps.get(&id)
     }

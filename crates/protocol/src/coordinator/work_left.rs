@@ -6,6 +6,7 @@ use std::sync::Arc;
 use stratus_grid::Block;
 use stratus_planner::{Assignment, BlockLoad, Measurement, NodeId, Plan, fit_scales};
 
+use super::footprint::lone_block_bytes;
 use super::receipts::Receipts;
 use super::settings::{MOVED_STATES, MOVED_TWIN_STATES, ROW_COST_DRIFT};
 use super::view::RunView;
@@ -44,11 +45,13 @@ pub(super) fn block_loads(
     let (definition, all_rows) = (&view.sim().definition, view.live_rows(run.opened()) as f64);
     let (row_bytes, cell_bytes) = (definition.row_format().row_bytes(), definition.cell_bytes());
     let load = |(&(block, share), it): (&(Block, f32), &Assignment)| {
-        let cells = definition.grid.region(block).volume() as f64;
-        let rows = f64::from(share) * all_rows;
+        let region = definition.grid.region(block);
+        let (cells, rows) = (region.volume() as f64, f64::from(share) * all_rows);
         let states = if it.has_twin { MOVED_TWIN_STATES } else { MOVED_STATES };
         let moved_bytes = rows * row_bytes as f64 + states * cells * cell_bytes as f64;
-        BlockLoad { work: cells + row_cells * rows, cells, moved_bytes, movable_from: run.done + 1 }
+        let (work, memory_bytes) =
+            (cells + row_cells * rows, lone_block_bytes(definition, region, rows));
+        BlockLoad { work, memory_bytes, moved_bytes, movable_from: run.done + 1 }
     };
     let mut blocks = Vec::from_iter(row_shares.iter().zip(&plan.assignments).map(load));
     // A block moves only in iterations that are placed as the next would be.
