@@ -79,7 +79,10 @@ impl<'a> Reserves<'a> {
                 let of = |lost: usize, other| traffic[lost].get(&other).copied().unwrap_or(0.0);
                 let shares = |it| of(runner, it) + of(holder, it) + NEAR_SHARES * near(it) as f64;
                 let all = from(scatter(runner + scatter(holder)) % workers.len()).filter(suits);
-                least(all, |it| (shares(it), old_rank(it)))
+                // In a large cluster most workers have no traffic, and nothing beats that.
+                let mut by_old_rank = before.iter().copied().filter(suits).chain(all.clone());
+                let idle = by_old_rank.find(|&it| shares(it) == 0.0);
+                idle.or_else(|| least(all, |it| (shares(it), old_rank(it))))
             }
             _ => {
                 let load = |it: usize| (self.standing_by[it] + 0.25) / workers.speed(it);
