@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use stratus_grid::Grid;
-use stratus_protocol::Iteration;
+use stratus_protocol::{Iteration, Request};
 use stratus_simulator::{HostId, Slowness, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -14,6 +14,10 @@ const CYCLE: Iteration = 60;
 
 /// A new simulation on equal machines, whose links are slow enough for twins.
 pub fn scene(seed: u64, machines: usize, side: u32, cell_time: Duration, link: u64) -> Scene {
+    scene_in(slow_world(seed, cell_time, link), seed, machines, side)
+}
+
+fn slow_world(seed: u64, cell_time: Duration, link: u64) -> World {
     let mut world = World::new(seed);
     world.set_budgets(1 << 30, 1 << 30);
     world.set_times(SECOND / 1000, cell_time);
@@ -21,6 +25,10 @@ pub fn scene(seed: u64, machines: usize, side: u32, cell_time: Duration, link: u
     world.meter_links(&[link]);
     // Among unequal hosts, the first plans could leave a second one late.
     world.threads = Some(2);
+    world
+}
+
+fn scene_in(world: World, seed: u64, machines: usize, side: u32) -> Scene {
     let mut scene = Scene::in_world(world, seed, machines, |it| {
         it.grid = Grid::new([1, side, side], [false; 3]).unwrap();
         (it.model.reads_statistics, it.model.lifetime) = (false, Some(CYCLE));
@@ -152,5 +160,34 @@ fn blocks_move_rightly_while_speeds_change_and_machines_fail() {
             world.start(faulty);
         }
         scene.world.recover();
+    });
+}
+
+#[test]
+fn a_machine_that_returns_while_memory_is_short_waits_for_the_next_cycle() {
+    each_seed(|seed| {
+        let mut world = slow_world(seed, SECOND / 10_000, 1200);
+        world.set_budgets(100 << 10, 1 << 30);
+        let mut scene = scene_in(world, seed, 8, 48);
+        let mut large = scene.world.definition(scene.sim);
+        (large.grid, large.priority) = (Grid::new([1, 128, 128], [false; 3]).unwrap(), -1);
+        let large = scene.world.create(large);
+        let (away, last) = (scene.follower(), begin_cycle(&mut scene, 1));
+        let id = scene.member(away).id;
+        let has_blocks = |scene: &Scene| {
+            scene.world.ledger().plan_of(scene.head()).unwrap().nodes().any(|it| it == id)
+        };
+        await_commit(&mut scene, 2);
+        scene.world.kill(away);
+        while has_blocks(&scene) {
+            scene.world.pass(SECOND / 10);
+        }
+        scene.world.call(Request::Run { sim: large, until: 1000 }).unwrap();
+        scene.world.pass(SECOND);
+        scene.world.start(away);
+        scene.world.until("it is back", |it| it.ledger().member(id).is_schedulable());
+        assert!(scene.head().done < last - 15 && !twinned(&scene).is_empty());
+        await_commit(&mut scene, last);
+        assert!(!has_blocks(&scene));
     });
 }
