@@ -97,7 +97,8 @@ impl Day {
     }
 
     fn blocks(&self, weather: &Weather) -> Vec<BlockLoad> {
-        let shares = observation_shares(&weather.problem(&self.nodes), &self.plan).unwrap();
+        let shares =
+            observation_shares(&weather.problem(&self.nodes), &self.plan).expect("it has rows");
         let load = |((block, share), work): ((_, f32), f64)| {
             let row_bytes = f64::from(share) * MACHINES as f64 * 750e3 * 32.0;
             let moved_bytes = row_bytes + 14.0 * weather.grid.region(block).volume() as f64;
