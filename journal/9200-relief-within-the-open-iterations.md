@@ -1,6 +1,6 @@
 # 9200. Relief within the open iterations
 
-Status: current. It replaces the rules of [1870](1870-relief-within-a-cycle.md), the second rule of [8402](8402-a-machine-that-is-slower-than-its-speed.md), and the copies after a loss of [1761](1761-a-takeover-uses-every-link.md).
+Status: current. It replaces the rules of [1870](1870-relief-within-a-cycle.md), the second rule of [8402](8402-a-machine-that-is-slower-than-its-speed.md), and the copies after a loss of [1761](1761-a-takeover-uses-every-link.md). [12401](12401-the-planner-fed-on-its-own-mistakes.md) gives moves a budget, and keeps dense blocks out of the open iterations.
 
 **Problem.** On 50 machines (Zen 4), the iterations of a cycle took 25.7 to 34.3 s, and the mean node had steps to take for about 21 ([8000](8000-where-a-full-cycles-time-goes.md)).
 The logs show three things.

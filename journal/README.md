@@ -532,3 +532,4 @@ These decisions explain today's design.
 - [12201](12201-substitutes-for-a-stalled-disk.md) Substitutes for a stalled disk
 - [12202](12202-what-a-second-lost-rack-cost.md) What a second lost rack cost
 - [12400](12400-where-0-3-0s-forecast-day-goes.md) Where the time of 0.3.0's forecast day goes
+- [12401](12401-the-planner-fed-on-its-own-mistakes.md) The planner fed on its own mistakes
