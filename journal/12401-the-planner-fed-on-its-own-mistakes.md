@@ -60,7 +60,7 @@ The same 400 of Zen 4 ran both, with one seed. Every sampled iteration of the se
 
 Each setting had one cycle, so only this is clear: a small budget beats no relief, and a larger one gains nothing more. We took 1%, which is the least that costs the 50 nothing.
 
-**The first iteration had become the largest loss.** A plan from real samples takes twice the work of a blind one, and the leader's one core gives it about a sixth of its time. It then came after the last batch, and was made once more for the larger sample before any node could fetch. Two changes followed.
+**The first iteration had become the largest loss.** A plan from real samples takes twice the work of a blind one, and the leader's one core gives it about a sixth of its time. It then came after the last batch, and was made once more for the larger sample before any node could fetch. It now waits 0.5 s for the last samples and not 1.5, and takes less work:
 
 | on one core of Zen 5, for 400 nodes | before, s | after, s |
 |---|---|---|
