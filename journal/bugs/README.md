@@ -118,6 +118,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [10910](10910-a-moved-disk-cleared-a-faulty-node.md) A disk that moved to a faulty machine cleared that machine's node
 - [11703](11703-one-host-name-in-two-racks.md) One host name in two racks put all copies in one
 - [11704](11704-a-forgotten-label.md) One forgotten label let a rack have every copy
+- [12404](12404-healthy-nodes-were-left-out-as-starved.md) Healthy nodes were left out as starved
 
 ## Leaders and links
 
@@ -358,6 +359,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [5713](5713-lone-decoder-passes-memory.md) One ordinary table that is too large takes a small idle node past its `--memory`
 - [5721](5721-small-nodes-fail-a-sound-simulation.md) Small nodes that join mark a sound, running simulation as failed
 - [5731](5731-batch-starves-beside-slow-run.md) Beside a run with a slow iteration, only the first large batch gets room
+- [12403](12403-short-memory-replaced-the-plan-in-mid-cycle.md) Short memory replaced the plan in mid-cycle
 
 ## Security and limits
 
@@ -1142,3 +1144,5 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [10600](10600-an-upgrade-test-raced-with-the-frontier.md) A test of an upgrade raced with the saving of the frontier
 - [11000](11000-two-verdicts-in-one-entry-stopped-every-node.md) Two verdicts in one entry stopped every node, at every start
 - [11003](11003-receipts-outlived-their-iterations.md) Receipts outlived their iterations, and got a sound node named faulty
+- [12401](12401-bytes-led-to-more-bytes.md) Bytes led to more bytes
+- [12402](12402-a-cycles-first-plan-was-blind.md) A cycle's first plan was blind
