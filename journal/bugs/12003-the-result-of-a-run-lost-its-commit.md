@@ -10,4 +10,6 @@ Area: the client
 
 **Fix.** A result that is still held is pinned after 0.1 s, or before the process's next run of that simulation. That costs the two entries of the log that `read` costs. Most callers drop the result, and pay only for a timer. A lease in every call would also keep the next step from writing over that state.
 
+**The cost.** On a busy machine, a run of one tiny iteration took a median of 19 to 23 ms against 19 to 21 if its result was dropped, and 20 to 27 against 17 to 21 if it was held, in three turns each.
+
 **Test.** `test_the_dataset_that_run_returns_keeps_its_commit` and the two tests after it.
