@@ -19,11 +19,21 @@ fn scene(seed: u64, bytes_per_s: u64, module: [u8; 8]) -> Scene {
 }
 
 fn scene_with_disks(seed: u64, bytes_per_s: u64, module: [u8; 8], disk_bytes: u64) -> Scene {
+    scene_of(seed, 3, bytes_per_s, module, disk_bytes)
+}
+
+fn scene_of(
+    seed: u64,
+    machines: usize,
+    bytes_per_s: u64,
+    module: [u8; 8],
+    disk_bytes: u64,
+) -> Scene {
     let mut world = World::new(seed);
     world.set_budgets(1 << 30, disk_bytes);
     world.set_times(SECOND / 1000, SECOND / 100_000);
     world.meter_links(&[bytes_per_s]);
-    let mut scene = Scene::in_world(world, seed, 3, |it| {
+    let mut scene = Scene::in_world(world, seed, machines, |it| {
         it.grid = Grid::new([1, 96, 96], [false; 3]).unwrap();
         it.model.state = Schema(vec![Field::new("value", Dtype::I4); 4]);
         it.model.state.0.iter_mut().zip('a'..).for_each(|(it, name)| it.name = name.into());
@@ -236,4 +246,29 @@ fn an_anchor_in_the_middle_of_a_run_is_whole_at_once() {
     scene.start_running(52);
     scene.world.until("it is there", |it| it.ledger().simulations[&sim].committed >= Some(50));
     assert!(past_lens(&mut scene, 50).iter().all(|&past_len| past_len == 0));
+}
+
+#[test]
+fn chains_keep_their_space_to_their_end_when_a_machine_is_lost() {
+    each_seed(|seed| {
+        let mut scene = scene_of(seed, 5, SLOWEST_LINK, model::SMOOTH, 96 * 96 * 16 * 13);
+        let (sim, lost) = (scene.sim, scene.last_follower());
+        let limit_at = |scene: &mut Scene, iteration| {
+            let open =
+                |it: &World| Some(it.ledger().head(sim)?.1.placement(iteration)?.chain_blocks);
+            scene.world.until("the iteration is open", |world| open(world).is_some());
+            open(&scene.world).unwrap()
+        };
+        scene.world.set_times(SECOND / 1000, SECOND / 2000);
+        scene.start_running(52);
+        let at_first = limit_at(&mut scene, 3);
+        scene.world.destroy(lost);
+        scene.world.until("it is down", |it| it.ledger().members.alive() == 4);
+        assert!(scene.head().opened() < 25);
+        assert_eq!(limit_at(&mut scene, 25), at_first);
+        scene.world.until("it is committed", |it| it.ledger().head(sim).unwrap().1.done >= 25);
+        assert!(past_lens(&mut scene, 25).into_iter().any(|it| it > 0), "all began again");
+        // A chain with this limit would have ended at iteration 25.
+        assert!(limit_at(&mut scene, 51) < 5 && at_first >= 5);
+    });
 }
