@@ -96,6 +96,9 @@ pub const MIN_TWIN_PATIENCE: Duration = Duration::from_millis(250);
 pub const RUNNER_STATES: usize = 6;
 /// Its twin keeps only those that the next record is coded against, and five of a rough block.
 pub const TWIN_STATES: usize = 3;
+/// What else a node among other machines takes in its first cycle, in states of its share: rows, totals,
+/// halos and records, and the states of a window that has grown (journal 12301).
+pub const LINKED_EXTRA_STATES: usize = 8;
 /// Before its blocks are known, a node touches its memory in buffers of this size.
 pub const WARMED_BUFFER_BYTES: usize = 16 << 20;
 /// The smallest page size of the supported systems.
