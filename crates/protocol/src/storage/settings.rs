@@ -41,9 +41,10 @@ pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
 
 /// A link of at least this rate costs so little a byte that the quick coding's extra bytes pay.
 pub const FAST_LINK_BYTES_PER_S: f64 = 6e8;
-/// A disk has room for those bytes if it could hold a node's share of the state this many times. Disks
-/// of half that size ran full with them (journal 9100).
-pub const ROOMY_DISK_SHARES: u64 = 64;
+/// A disk takes those bytes only while its size divided by this is free.
+pub const FREE_DISK_DIVISOR: u64 = 4;
+/// A disk that takes longer for a write is behind the steps, so more bytes would delay the commits.
+pub const MAX_TIMELY_WRITE: Duration = Duration::from_millis(500);
 /// The states that the shallow coding reads.
 pub const SHALLOW_PAST: usize = 3;
 /// A block stays with that coding while its records take at most its size divided by this. A rougher

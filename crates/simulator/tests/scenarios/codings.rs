@@ -74,12 +74,42 @@ fn smooth_blocks_are_coded_against_three_states_unless_their_records_cross_a_slo
 }
 
 #[test]
-fn smooth_blocks_are_coded_against_five_states_unless_the_disk_is_roomy() {
+fn smooth_blocks_are_coded_against_five_states_once_their_chains_would_outgrow_their_space() {
     let share_bytes = 96 * 96 * 16 / 3;
-    for (shares, expected) in [(60, 5), (70, 3)] {
+    // The smallest blocks have the largest records for their size.
+    for (shares, expected) in [(31, [3, 5]), (200, [3, 3])] {
         let mut scene = scene_with_disks(0, SLOWEST_LINK, model::SMOOTH, shares * share_bytes);
-        step_to(&mut scene, 9);
-        assert_eq!(past_lens(&mut scene, 9).into_iter().max(), Some(expected), "{shares} shares");
+        let mut most_at = |iteration| {
+            step_to(&mut scene, iteration);
+            past_lens(&mut scene, iteration).into_iter().max().unwrap()
+        };
+        let most = [most_at(9), (10..=20).map(most_at).max().unwrap()];
+        assert_eq!(most, expected, "{shares} shares");
+    }
+}
+
+#[test]
+fn a_node_whose_own_disk_is_nearly_full_codes_against_five_states() {
+    let mut scene = scene(0, SLOWEST_LINK, model::SMOOTH);
+    step_to(&mut scene, 9);
+    let (full, other) = (scene.follower(), scene.last_follower());
+    scene.world.report_disk_bytes(full, scene.world.counters(full).stored_bytes * 5 / 4);
+    scene.world.pass(SECOND);
+    step_to(&mut scene, 12);
+    let state = StateId { sim: scene.sim, iteration: 12 };
+    let most = [full, other].map(|host| scene.world.past_lens(host, state).into_iter().max());
+    assert_eq!(most, [Some(5), Some(3)]);
+}
+
+#[test]
+fn nodes_code_against_five_states_while_their_disks_are_behind() {
+    let mut scene = scene(0, SLOWEST_LINK, model::SMOOTH);
+    for (flush, last, expected) in [(SECOND / 10, 9, 3), (SECOND, 15, 5), (SECOND / 10, 21, 3)] {
+        scene.world.set_times(flush, SECOND / 100_000);
+        step_to(&mut scene, last);
+        let mut found = past_lens(&mut scene, last);
+        found.sort_unstable();
+        assert_eq!(found[found.len() / 2], expected, "with flushes of {flush:?}");
     }
 }
 

@@ -37,13 +37,14 @@ pub(crate) fn store(cx: &Rc<LocalStore>, name: Name, label: RecordMeta, payload:
         if cx.catalog.borrow().entry(name).is_none_or(|entry| entry.serial != serial) {
             return;
         }
-        let writing = cx.meter.writes.enter();
+        let (writing, began) = (cx.meter.writes.enter(), cx.rt.now());
         if let Err(error) = cx.rt.write(record).await {
             drop(writing);
             super::lose(cx, name, serial);
             return on_write_error(cx, name, bytes, error).await;
         }
         drop(writing);
+        cx.meter.last_write_time.set(cx.rt.now() - began);
         cx.meter.count(|counters| counters.flushed_bytes += bytes as u64);
         if let Some(base) = base {
             // If the base is lost, this record is dropped with it.
