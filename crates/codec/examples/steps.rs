@@ -20,7 +20,7 @@ use stratus_kernel::{Input, Kernel, Model, NewCells, Observations};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const SETTINGS: [(&str, f32); 11] = [
+const SETTINGS: [(&str, f32); 13] = [
     // A block's shape, and the blocks along y and x in a grid.
     ("z", 100.0),
     ("y", 112.0),
@@ -32,6 +32,10 @@ const SETTINGS: [(&str, f32); 11] = [
     ("rows", 0.03),
     ("states", 3.0),
     ("quick", 1.0),
+    // The age of a shallow record's oldest state.
+    ("oldest", 0.0),
+    // A runner that is ahead of the commits keeps this many states, and so overwrites none of fewer.
+    ("kept", 0.0),
     ("iterations", 16.0),
     // These are reported apart, since they have large records and take fresh pages.
     ("first", 5.0),
@@ -100,6 +104,8 @@ fn run(settings: &Settings, model: &Model, kernel: &dyn Kernel, together: &Barri
     let mut grids = Vec::from_iter((0..settings["grids"] as usize).map(blocks));
     let (depth, mut costs) = (settings["states"] as usize, [Cost::default(); 2]);
     let coding = Coding { is_quick: settings["quick"] > 0.0, is_shallow: depth <= 3 };
+    let depth = depth.max(settings["oldest"] as usize);
+    let kept = depth.max(settings["kept"] as usize);
     together.wait();
     for iteration in 1..=settings["iterations"] as u64 {
         let cost = &mut costs[usize::from(iteration > settings["first"] as u64)];
@@ -110,8 +116,8 @@ fn run(settings: &Settings, model: &Model, kernel: &dyn Kernel, together: &Barri
                 let (substep, statistics) = (0, &[]);
                 let input =
                     Input { grid, region, iteration, substep, state, observations, statistics };
-                let past = states.clone();
-                states.truncate(depth - 1);
+                let past = Vec::from_iter(states.iter().take(depth).cloned());
+                states.truncate(kept - 1);
                 let encoder = Encoder::new(coding, region, &model.state, past);
                 states.insert(0, step(kernel, &input, encoder, cost));
             }
