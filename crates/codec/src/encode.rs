@@ -34,25 +34,6 @@ pub fn encode_as(coding: Coding, cells: &Cells, schema: &Schema, previous: &[Cel
     record.finish(cells, schema)
 }
 
-static FRESH: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("STREAM").is_ok_and(|it| it == "2"));
-static STREAM: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("STREAM").is_ok_and(|it| it == "1"));
-
-fn stream(to: &mut Vec<u8>, values: &[u8]) {
-    use std::arch::x86_64::*;
-    let spare = to.spare_capacity_mut();
-    if spare.len() < values.len() || !spare.as_ptr().addr().is_multiple_of(16) || !values.len().is_multiple_of(16) {
-        return to.extend_from_slice(values);
-    }
-    // SAFETY: both have these bytes, and the target is aligned.
-    unsafe {
-        for at in (0..values.len()).step_by(16) {
-            _mm_stream_si128(spare.as_mut_ptr().add(at).cast(), _mm_loadu_si128(values.as_ptr().add(at).cast()));
-        }
-        _mm_sfence();
-        to.set_len(to.len() + values.len());
-    }
-}
-
 /// A record that is being written.
 struct Record {
     coding: Coding,
@@ -148,8 +129,7 @@ impl<'a> Encoder<'a> {
     pub fn cold_addresses(&self) -> Vec<usize> {
         let shared = self.previous.iter().map(|past| &past.bytes()[..]);
         let mut older = shared.chain([&self.cells[..]]).filter(|it| !it.is_empty()).skip(1);
-        let fresh = (*FRESH && self.cells.is_empty()).then_some(&self.cells[..]);
-        [older.next(), older.last(), fresh].into_iter().flatten().map(|it| it.as_ptr().addr()).collect()
+        [older.next(), older.last()].into_iter().flatten().map(|it| it.as_ptr().addr()).collect()
     }
 
     /// Takes the whole tiles with which `next` begins, and returns their size.
@@ -161,7 +141,6 @@ impl<'a> Encoder<'a> {
             self.record.push(values, shared.chain(self.cells.get(tile.clone())));
             match self.cells.get_mut(tile.clone()) {
                 Some(oldest) => oldest.copy_from_slice(values),
-                None if *STREAM => stream(&mut self.cells, values),
                 None => self.cells.extend_from_slice(values),
             }
             self.done_bytes = tile.end;

@@ -13,14 +13,14 @@ const MAX_STEP_BYTES: usize = 128;
 #[derive(Clone, Copy)]
 pub(super) struct Ahead {
     /// The old cells that the trigger will read next, and two arrays of the sink.
-    arrays: [*const u8; 4],
+    arrays: [*const u8; 3],
     done_bytes: usize,
     step_bytes: usize,
 }
 
 impl Ahead {
     /// Prefetches `arrays` at such a pace that `all_bytes` of each would take this many `spreads`.
-    pub fn new(arrays: [*const u8; 4], all_bytes: usize, spreads: usize) -> Ahead {
+    pub fn new(arrays: [*const u8; 3], all_bytes: usize, spreads: usize) -> Ahead {
         let step_bytes = all_bytes.div_ceil(spreads.max(1)).min(MAX_STEP_BYTES);
         Ahead { arrays, done_bytes: 0, step_bytes }
     }
@@ -28,7 +28,7 @@ impl Ahead {
     /// With vectors of `N` lanes. Those of AVX2 make the sink so slow that it hides its own waits.
     #[inline(always)]
     pub fn advance<const N: usize>(&mut self) {
-        for array in &self.arrays[..if N < 8 { 1 } else { 4 }] {
+        for array in &self.arrays[..if N < 8 { 1 } else { 3 }] {
             prefetch(array.wrapping_add(self.done_bytes), MAX_STEP_BYTES);
         }
         self.done_bytes += self.step_bytes;

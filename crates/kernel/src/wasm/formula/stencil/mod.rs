@@ -299,11 +299,11 @@ impl StencilStep<'_> {
     /// folded in the whole step.
     #[inline]
     pub(super) fn ahead(&self, cells: &NewCells<'_>, spreads: usize) -> Ahead {
-        let (cell_bytes, [first, second, third]) =
-            (self.stencil.cell_bytes, [0, 1, 2].map(|n| cells.next_address(n)));
+        let (cell_bytes, [first, second]) =
+            (self.stencil.cell_bytes, [0, 1].map(|n| cells.next_address(n)));
         let unread = self.upcoming.wrapping_add(cells.offset() + lead_bytes(cell_bytes));
         let old = if self.old.is_some() { unread } else { first };
-        Ahead::new([old, first, second, third], self.input.region.volume() * cell_bytes, spreads)
+        Ahead::new([old, first, second], self.input.region.volume() * cell_bytes, spreads)
     }
 
     #[inline]
