@@ -1,6 +1,6 @@
 # 10100. Three states while a chain fits its space
 
-Status: built in 1be11091 and 09d11131, and reverted for the reason in [10000](10000-the-last-days-at-full-size.md). The margin of [9100](9100-a-sieve-for-narrow-residuals.md) stays. [10101](10101-copies-on-idle-links.md) asks whether copies should replace some twins.
+Status: current. It was reverted for the reason in [10000](10000-the-last-days-at-full-size.md), which [12300](12300-a-chain-keeps-its-space.md) removed. [10101](10101-copies-on-idle-links.md) asks whether copies should replace some twins.
 
 **Problem.** On fifty machines the processors limit a cycle, and coding is 40% of a calm cell ([9001](9001-fifty-machines-again.md)).
 Their disks hold a node's share of the state 31 times. The quick codings needed 64, which was a margin and knew nothing of the retention or of other runs.

@@ -1,6 +1,6 @@
 # 9100. Two bits for most residuals, where the disk has room
 
-Status: current. [10100](10100-a-chain-spends-its-space.md) tried to replace its margin of 64. It changes [8101](8101-three-states-and-a-quick-coding.md). [9101](9101-what-the-kernel-did-not-gain.md) has the trials in the kernel.
+Status: current. [10100](10100-a-chain-spends-its-space.md) replaces its margin of 64. It changes [8101](8101-three-states-and-a-quick-coding.md). [9101](9101-what-the-kernel-did-not-gain.md) has the trials in the kernel.
 
 **Problem.** On the lab's machines a calm cell's record took 40% of its time, since busy disks chose five states and the Golomb code.
 Three states with bundles took a fifth less time, but for half as many bytes again, and disks stall on bytes ([9301](9301-the-two-bursts-of-writes.md)).
