@@ -35,6 +35,10 @@ The limit is in the ledger, so a new leader keeps it.
 That can leave the window one raw iteration. So it also uses what the chain has not filled, which the leader now counts from the sizes of the committed records. It had counted each as a raw block.
 On the fifty machines the same count had held a widened window at about nine iterations, by our arithmetic. Their logs never have more than eight.
 
+**We had expected that to be enough.** But after a second lost rack on fifty machines the window fell to one, and the last five iterations took 3.3 s in place of 2.
+The count had reached the limit, since it includes the whole records of the takeover, while the disks held 500 of 800 GB. So small differences always get three quarters of a raw block beside such a chain.
+That is not reserved, but only a block that begins again can use it. Its gain has not been timed.
+
 **The cost.** A run whose records do not compress may open one iteration at a time until its chain ends, after a loss that takes its window's space. That was not timed.
 
 ## Three states, again
@@ -48,3 +52,18 @@ On the fifty machines the same count had held a widened window at about nine ite
 | flushed, GB | 7.4, 7.4 | 9.2, 9.3 |
 
 The second build also touches more memory beforehand ([12301](12301-what-busy-machines-still-do.md)). Other programs used the same cores, so the cycles' times say nothing.
+
+## On fifty machines
+
+These are forecast days at full size on the same fifty Zen 3 machines, with quiet hosts, one after the other. Both builds have this rule and that round's changes to the planner and the scheduler.
+
+| | three states | five states |
+|---|---|---|
+| cycles, s | 24.3, 24.6, **27.4**, 26.2, 26.2 | 26.7, 25.9, **26.9** |
+| a node's steps in the first three, processor s | 114 to 116 | 127 to 132 |
+| flushed in those, GB | 381 to 394 | 314 to 321 |
+
+So steps are an eighth cheaper, and the mean of three cycles is 1.1 s shorter. **The slowest cycle shows no gain,** in one run of each.
+
+With three states, a calm cycle and two that each lost a rack took 23.5, 29.3 and 32.9 s, and flushed 374, 407 and 413 GB. No limit fell, and the fullest disk held 16.5 of 20 GB.
+The first table's machines were others.

@@ -30,9 +30,12 @@ A node among other machines now touches 17 states of its share in place of 10, w
 One machine cannot time this: its benchmark keeps the cores busy until the cycle begins, and the touching waits for idle ones.
 
 **The three newest states.** A step overwrites the first of its states 3 to 5 that nobody needs, and codes against that one. A runner far ahead of the commits has none, and read the fifth all the same. It now reads the third.
-Three nodes never get so far ahead, and flushed the same bytes. The table below has the gain for such a record.
+Three nodes never get so far ahead, and flushed the same bytes. The table of trials has the gain for such a record.
+On fifty machines it shows no gain either: 380, 389 and 394 GB against 381, 385 and 394, in a run that also moved more copies.
 
-**One coding for a runner and its twin.** Both ask for the same boxes, and the sender cut and coded them twice. It now keeps the newest coded box until a second node has asked.
+## One coding for a runner and its twin: built, and not kept
+
+Both ask for the same boxes of halo, and the sender cuts and codes them twice. In the commit "transfer: code a box of halo once for a runner and its twin" it keeps the newest coded box until a second node has asked.
 
 | cells of halo that a node is sent in an iteration | million |
 |---|---|
@@ -40,7 +43,19 @@ Three nodes never get so far ahead, and flushed the same bytes. The table below 
 | the same with twins | 3.23 |
 | those that are not a repeat of a box for another node | 2.42 |
 
-So a quarter of the coding is spared there, by count. Eight nodes with 12 shares spared 12% of 405 million cells.
+So a quarter of the coding is spared there, by count, which is 1% of a node's time. Eight nodes with 12 shares spared 12% of 405 million cells.
+On fifty Zen 3 machines, a node's other jobs took 14.7, 14.7 and 13.8 s with it, and 15.5, 13.2 and 13.9 without. That is no gain. Two scenarios of relief also failed on one seed each, and we did not find out why.
+
+## The stand-in
+
+One cycle on the same eight busy cores, three times in turn, with all that was kept of this entry and of [12300](12300-a-chain-keeps-its-space.md). Every answer was right. 1,000 nodes were not run.
+
+| processor s | before | after |
+|---|---|---|
+| 8 nodes | 36.8, 39.3, 35.6 | 38.8, 40.0, 36.5 |
+| 16 nodes | 50.2, 48.7, 49.5 | 47.1, 50.9, 49.6 |
+
+Eight nodes took 3% more, but so did their triggers, whose code is the same. Both builds flushed 4.7 GB, since those disks already had three states.
 
 ## Trials on one block
 

@@ -495,7 +495,7 @@ These decisions explain today's design.
 - [9100](9100-a-sieve-for-narrow-residuals.md) Two bits for most residuals, where the disk has room
 - [10100](10100-a-chain-spends-its-space.md) Three states while a chain fits its space
 - [12300](12300-a-chain-keeps-its-space.md) A chain keeps its space to its end, so three states are back
-- [12301](12301-what-busy-machines-still-do.md) What busy machines still do: touched memory, the newest states, and halos for twins
+- [12301](12301-what-busy-machines-still-do.md) What busy machines still do: touched memory, the newest states, and what did not pay
 - [10101](10101-copies-on-idle-links.md) Idle links should not take copies in place of twins
 - [9101](9101-what-the-kernel-did-not-gain.md) Several iterations in a sweep, and the bracket, do not pay
 - [9500](9500-reads-with-no-lease.md) Reads with no lease, and what is newest with no entry
