@@ -287,6 +287,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11500](11500-an-anchor-expired-before-its-successor-was-whole.md) An anchor expired before its successor was whole
 - [11516](11516-a-tag-waited-for-copies-that-nobody-made.md) A tag waited for copies that nobody was making
 - [11702](11702-a-room-that-was-out-lost-old-history.md) A room that was out for seconds lost old batches' history
+- [12300](12300-a-lost-machine-began-every-chain-again.md) A lost machine began every chain again
 
 ## Memory
 
