@@ -67,10 +67,24 @@ Each setting had one cycle, so only this is clear: a small budget beats no relie
 | the search for a reserve stops at the first worker with no traffic | 0.52 | 0.40 |
 | a plan that is only sampled again is kept, if it is balanced, with no search | 0.26 | 0.04 |
 
+## Two rules from the scenarios
+
+**A large drop in pace is believed.** A node was expected to have the geometric mean of its recent and its steady pace. One at a quarter of its speed thus kept twice the work that it could do, for many seconds.
+Now it is expected to be at most 1.1 times as fast as lately. [10400](10400-starved-machines-are-left-out.md) had found that this doubles the moves, which the budget now bounds.
+
+| the most that is expected, over the recent pace | twenty starved iterations over calm ones, in 18 simulated worlds | the model of 50 machines, s |
+|---|---|---|
+| no limit | 1.46 to 1.91 | 23.9 |
+| 1.2 | 1.31 to 1.60 | 23.4 |
+| **1.1** | 1.29 to 1.45 | 23.1 |
+| 1.0 | 1.23 to 1.64 | 23.1 |
+
+**A node that is only nearly late keeps its twins.** One that had just been given a dense block passed a twin on, at many times the bytes. That rule took the model from 23.7 s to 23.9, which is within its noise.
+
 ## Tried and dropped
 
 - **Charging a move's bytes to its receiver's work.** A machine at a quarter of its speed then kept its blocks for too long: 11 to 15 s against 9 to 10 in the scenario. The budget already counts those bytes.
 - **A move must save twice its processor time.** A slow node then sometimes kept all its dense blocks. A second saved on the last node is worth one on every node.
 - **Believing the steady pace more.** On the 400, the last two seconds add almost nothing to the last ten in foretelling the next ten (weights of 0.1 and 0.8). But 9200 found the opposite on 50 with starved hosts, and the longer period already makes both spans longer on 400.
 
-**Tests.** `bytes_that_take_processor_time_do_not_lead_to_more_bytes`, `a_node_whose_disk_is_behind_gets_no_blocks_and_no_copies`, `a_late_node_gives_up_twins_in_the_open_iterations_and_dense_blocks_after_them`, and those of bugs 12401 to 12404.
+**Tests.** `bytes_that_take_processor_time_do_not_lead_to_more_bytes`, `a_node_whose_disk_is_behind_gets_no_blocks_and_no_copies`, `a_late_node_gives_up_twins_in_the_open_iterations_and_dense_blocks_after_them`, and those of bugs 12401 to 12405.

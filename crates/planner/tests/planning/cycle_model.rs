@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 use stratus_planner::{
-    Assignment, BlockLoad, Budget, Capacity, Move, NodePace, Plan, observation_shares, relieve,
+    Assignment, BlockLoad, Budget, Capacity, Move, NodePace, Plan, expected_pace,
+    observation_shares, relieve,
 };
 
 use crate::weather::Weather;
@@ -246,9 +247,10 @@ impl<'a> Cycle<'a> {
         };
         let pace = |(at, machine): (usize, &Machine)| {
             let steps = machine.waiting.iter().filter(|&&task| self.computes(at, task));
+            let [recent, steady] = machine.efforts.map(|[s, work]| work / s);
             NodePace {
                 capacity: self.nodes[at],
-                work_per_s: machine.efforts.map(|[s, work]| (work / s).sqrt()).iter().product(),
+                work_per_s: expected_pace(recent, steady),
                 backlog: steps.map(|&(_, block)| self.blocks[block].work_s).sum(),
                 link_bytes_per_s: 1.5 * LINK_BYTES_PER_S,
                 byte_s: BYTE_S / THREADS as f64,

@@ -101,7 +101,7 @@ fn nobody_waits_while_a_starved_machine_works_through_the_window() {
         let starved = await_commit(&mut scene, 50);
         println!("{calm:?} {starved:?}");
         // The lost cores explain 1.1, and six iterations at a quarter of the speed would add 0.9.
-        assert!(starved < calm.mul_f64(1.8), "{calm:?} {starved:?}");
+        assert!(starved < calm.mul_f64(1.6), "{calm:?} {starved:?}");
     });
 }
 
