@@ -1147,3 +1147,4 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11003](11003-receipts-outlived-their-iterations.md) Receipts outlived their iterations, and got a sound node named faulty
 - [12401](12401-bytes-led-to-more-bytes.md) Bytes led to more bytes
 - [12402](12402-a-cycles-first-plan-was-blind.md) A cycle's first plan was blind
+- [12405](12405-a-starved-machine-kept-twice-its-share.md) A starved machine kept twice the work that it could do
