@@ -45,6 +45,7 @@ impl Catalog {
             released: ledger.archive.released.clone(),
             tokens: ledger.tokens.clone(),
             revoked: ledger.revoked.clone(),
+            verdicts: ledger.verdicts.clone(),
             limits: ledger.limits.clone(),
             simulations: ledger.simulations.values().filter_map(listing).collect(),
         };

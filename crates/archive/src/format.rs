@@ -32,8 +32,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{
-    Ack, CommitRecord, Fields, Limits, Lineage, Origin, Probe, SetAside, Settings, Stop, StretchId,
-    Token,
+    Ack, ArchivedWork, CommitRecord, Doubt, Fields, Limits, Lineage, Origin, Probe, SetAside,
+    Settings, Stop, StretchId, Token, Verdict,
 };
 use stratus_protocol::{Error, Iteration, SimId};
 use twox_hash::XxHash3_64;
@@ -73,6 +73,9 @@ pub(crate) struct Catalog {
     /// The hashes of the tokens that have been revoked.
     #[serde(default)]
     pub revoked: BTreeSet<[u8; 32]>,
+    /// Each time that a machine has been proved wrong.
+    #[serde(default)]
+    pub verdicts: Vec<Verdict>,
     pub limits: BTreeMap<String, Limits>,
     pub simulations: BTreeMap<String, Listing>,
 }
@@ -125,6 +128,10 @@ pub(crate) struct Manifest {
     /// The options that the simulation was forked with.
     pub origin: Option<Origin>,
     pub stop: Option<Stop>,
+    /// What machines have computed alone, and the commits that are in doubt, of the whole history.
+    #[serde(default)]
+    pub work: ArchivedWork,
+    pub doubt: Option<Doubt>,
     /// The files of all the probes so far.
     pub probes: Vec<String>,
     pub states: Vec<State>,
@@ -180,6 +187,7 @@ impl Manifest {
             retention: self.retention,
             readers: self.readers.clone(),
             tags: self.tags.clone(),
+            doubt: self.doubt.clone(),
         }
     }
 

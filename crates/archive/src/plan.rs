@@ -89,6 +89,7 @@ impl Folder {
             origin: None,
             stop: None,
             script_marks: Default::default(),
+            trust: Default::default(),
         })
     }
 
@@ -104,11 +105,9 @@ impl Folder {
             return at.map_or(Ok(None), |at| Err(not_archived(at)));
         }
         // The newest settings hold, whichever commit is wanted.
-        let settings = match listed {
-            Some(settings) => settings,
-            None => self.newest_sound_manifest().await?.settings(),
-        };
-        let Settings { retention, readers, mut tags } = settings.clone();
+        let newest = self.newest_sound_manifest().await?;
+        let settings = listed.unwrap_or_else(|| newest.settings());
+        let Settings { retention, readers, mut tags, doubt } = settings.clone();
         let definition = Definition { retention, readers, ..self.definition().await? };
         let index = self.newest_index().await?.map(|(_, index)| index);
         if let Some(at) = at {
@@ -137,7 +136,7 @@ impl Folder {
             self.plan(last, damaged, Restored::Original(watermark.into(), tags)).await?;
         (restore.sequences_end, restore.probes) = (head.sequences.end, probes);
         restore.set_aside = head.set_aside;
-        restore.origin = head.origin;
+        (restore.origin, restore.trust) = (head.origin, (newest.work, doubt));
         restore.stop = head.stop.filter(|it| it.iteration <= last);
         // Later stretches may have batches for the commits that follow.
         restore.lineage.stretches = self.lineage.stretches;

@@ -127,8 +127,8 @@ impl Archiver {
                 SimId(catalog.last_sim.0 + first_term.abs_diff(term).max(1) * SKIPPED_IDS);
             let config =
                 ArchiveConfig { location, state_every: catalog.state_every, mode, first_term };
-            let step =
-                Box::new(ClusterRestore::Begin { config, last_sim, released: catalog.released });
+            let (released, verdicts) = (catalog.released, catalog.verdicts);
+            let step = Box::new(ClusterRestore::Begin { config, last_sim, released, verdicts });
             self.node.ask_for(requester, Request::RestoreCluster(step)).await?;
         }
         Ok(catalog.simulations.into_keys().collect())

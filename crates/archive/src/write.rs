@@ -9,8 +9,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{
-    Ack, ArchiveStep, Definition, Fields, Lineage, Origin, READING_BYTES, Recorder, SetAside, Stop,
-    Stretch,
+    Ack, ArchiveStep, ArchivedWork, Definition, Doubt, Fields, Lineage, Origin, READING_BYTES,
+    Recorder, SetAside, Stop, Stretch,
 };
 use stratus_protocol::{ArchiveRequest, Index, Iteration, Ledger, Request, Response, SimId};
 
@@ -44,6 +44,8 @@ struct Snapshot {
     set_aside: SetAside,
     origin: Option<Origin>,
     stop: Option<Stop>,
+    work: ArchivedWork,
+    doubt: Option<Doubt>,
     recorders: Vec<Recorder>,
 }
 
@@ -76,6 +78,8 @@ impl Snapshot {
             set_aside: sim.succession.set_aside.below(stretch.sequences.end),
             origin: sim.origin,
             stop: sim.last_stop(),
+            work: ledger.archived_work(sim),
+            doubt: sim.verification.doubt.clone(),
             recorders: sim.recorders[..stretch.probes.end].to_vec(),
             stretch,
         };
@@ -176,6 +180,8 @@ impl<'a> Writer<'a> {
             set_aside: self.of.set_aside.clone(),
             origin: self.of.origin,
             stop: self.of.stop,
+            work: self.of.work.clone(),
+            doubt: self.of.doubt.clone(),
             probes: self.write_probes().await?,
             commits: self.commits().await?,
             states: states.iter().map(state).collect(),

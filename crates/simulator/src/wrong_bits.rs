@@ -44,7 +44,7 @@ pub(crate) struct WrongBits {
     machine: Option<usize>,
     /// The hosts that have been made to compute wrongly.
     pub culprits: BTreeSet<HostId>,
-    pub exposed: Option<Exposed>,
+    pub exposed: Exposed,
     /// The wrong cell of each such step that was taken among other faults.
     wrong_cells: BTreeMap<StateId, Cell>,
     /// The iterations in which such a step is right after all.
@@ -85,13 +85,6 @@ impl FaultyProcessor {
 impl WrongBits {
     pub fn affect(&self, sim: SimId) {
         self.affected.lock().expect("unpoisoned").insert(sim);
-    }
-
-    /// Whether a commit of the exposed simulation is wrong, or follows one that is.
-    pub fn is_spoilt(&self, StateId { sim, iteration }: StateId) -> bool {
-        self.exposed.is_some_and(|it| {
-            it.sim == sim && it.first_wrong.is_some_and(|first| first <= iteration)
-        })
     }
 
     /// Whether `message` reports a faulty machine, and `sim` really had a wrong result. A node that

@@ -2,11 +2,14 @@
 
 import dataclasses
 import json
+import warnings
+from typing import Any
 
 import click
 
 from stratus.cli import login
 from stratus.client.cluster import Cluster
+from stratus.errors import DoubtfulCommitWarning
 from stratus.status import table
 
 _iteration = click.option("--iteration", metavar="K", help="A number or a tag.  [default: newest]")
@@ -168,19 +171,25 @@ def go_on(cluster: Cluster, name: str, new_name: str) -> None:
     """Compute the commits that are in doubt again, in a fork."""
     old = cluster.open(name)
     new, status = old.go_on(new_name), old.status()
-    first, last = status["doubt"]["first"], status["committed"]
+    first, last = new.status()["first"] + 1, status["committed"]
     click.echo(f"{new_name} goes on from iteration {first - 1}, with the same batches.")
     # The run may end sooner, and with a stop rule that is known only when it does.
     while (now := new.status())["committed"] < (last := min(last, now["until"])):
         new.wait(now["committed"] + 1)
     if last < status["committed"] and now["stopped_at"] is None:
         click.echo(f"It stops at {last}. The cycling service makes the later forecasts again.")
-    commits = zip(old._commits(first, last + 1), new._commits(first, last + 1), strict=True)
-    if wrong := [it["iteration"] for it, again in commits if it["digest"] != again["digest"]]:
+    with warnings.catch_warnings(action="ignore", category=DoubtfulCommitWarning):
+        doubtful = list(old._commits(first, last + 1))
+    commits = zip(doubtful, new._commits(first, last + 1), strict=True)
+    if wrong := [it["iteration"] for it, again in commits if _result(it) != _result(again)]:
         click.echo(f"{len(wrong)} commits of {name} were wrong. The first was {wrong[0]}.")
     else:
         checked = f" up to {last}" if last < status["committed"] else ""
         click.echo(f"All the commits of {name}{checked} were right.")
+
+
+def _result(commit: dict[str, Any]) -> tuple[str, Any]:
+    return commit["digest"], commit["statistics"]
 
 
 @click.command()

@@ -7,15 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Format, Iteration, Ledger, Simulation};
+use crate::{Doubt, Error, Format, Iteration, Ledger, Simulation};
 
-/// What a simulation's owner can change without a commit.
+/// What can change in a simulation without a commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "they are the simulation's fields of the same names")]
 pub struct Settings {
     pub retention: u64,
     pub readers: Vec<String>,
     pub tags: BTreeMap<String, Iteration>,
+    #[serde(default, with = "crate::since_format_12")]
+    pub doubt: Option<Doubt>,
 }
 
 /// A set of iterations, which has all the recent and future ones.
@@ -57,7 +59,12 @@ impl Simulation {
     /// The present settings.
     pub fn settings(&self) -> Settings {
         let (retention, readers) = (self.definition.retention, self.definition.readers.clone());
-        Settings { retention, readers, tags: self.all_tags() }
+        Settings {
+            retention,
+            readers,
+            tags: self.all_tags(),
+            doubt: self.verification.doubt.clone(),
+        }
     }
 }
 

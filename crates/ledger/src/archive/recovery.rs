@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveConfig, ArchiveMode};
-use crate::{Error, Format, Ledger, Limits, SimId, Simulation, Token};
+use crate::{Error, Format, Ledger, Limits, SimId, Simulation, Token, Verdict};
 
 /// A step in the restore of a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub enum ClusterRestore {
         last_sim: SimId,
         #[serde(with = "crate::since_format_10")]
         released: BTreeSet<String>,
+        #[serde(with = "crate::since_format_12")]
+        verdicts: Vec<Verdict>,
     },
     /// Adds the users, and lets them use the restored simulations.
     Finish { tokens: BTreeMap<String, Token>, limits: BTreeMap<String, Limits> },
@@ -66,7 +68,7 @@ impl Ledger {
 
     pub(crate) fn restore_cluster(&mut self, step: ClusterRestore) -> Result<(), Error> {
         match step {
-            ClusterRestore::Begin { config, last_sim, released } => {
+            ClusterRestore::Begin { config, last_sim, released, verdicts } => {
                 if self.awaits_restore(&config.location, config.mode)? {
                     let mode = config.mode;
                     self.set_archive(Some(ArchiveConfig {
@@ -76,6 +78,7 @@ impl Ledger {
                     self.archive.mode_after_restore = Some(mode);
                     self.last_sim = self.last_sim.max(last_sim);
                     self.archive.released = released;
+                    self.verdicts.extend(verdicts);
                 }
                 Ok(())
             }

@@ -16,9 +16,9 @@ use super::history_index::HistoryIndex;
 use super::{Lineage, Parts, Watermark};
 use crate::data::settings::MAX_RECENT_BATCHES;
 use crate::{
-    Ack, Assignment, CommitRecord, EVERYONE, Error, Fields, Format, Iteration, Ledger,
-    NodeIncarnation, Origin, Parcel, ParcelId, ParcelRef, Probe, SetAside, SimId, Simulation,
-    SimulationFailure, StopRule,
+    Ack, ArchivedWork, Assignment, CommitRecord, Doubt, EVERYONE, Error, Fields, Format, Iteration,
+    Ledger, NodeIncarnation, Origin, Parcel, ParcelId, ParcelRef, Probe, SetAside, SimId,
+    Simulation, SimulationFailure, StopRule, Verdict,
 };
 
 /// No more history is logged while this many commits are not sealed.
@@ -59,6 +59,9 @@ pub struct Restore {
     /// What only entries of format 10 have: `has_cycles` and `first_sequence`.
     #[serde(with = "crate::formats::only_format_10")]
     pub script_marks: (bool, u64),
+    /// What machines have computed alone, and the commits that were in doubt.
+    #[serde(with = "crate::since_format_12")]
+    pub trust: (ArchivedWork, Option<Doubt>),
 }
 
 /// Where a simulation's last stop rule was met.
@@ -196,13 +199,18 @@ impl Simulation {
     }
 
     /// Makes a new simulation wait for `restore`.
-    pub(crate) fn begin_restore(&mut self, mut restore: Restore) -> Result<(), Error> {
+    pub(crate) fn begin_restore(
+        &mut self,
+        mut restore: Restore,
+        verdicts: &[Verdict],
+    ) -> Result<(), Error> {
         for (probe, first) in std::mem::take(&mut restore.probes) {
             self.restore_probe(probe, first)?;
         }
         (self.first_commit, self.lsm.commits_end) = (restore.first_commit, restore.first_commit);
         self.base_statistics = std::mem::take(&mut restore.statistics);
         (self.script_marks.has_cycles, self.script_marks.first_sequence) = restore.script_marks;
+        self.restore_doubt(std::mem::take(&mut restore.trust), restore.last, verdicts);
         match &restore.kind {
             Restored::Original(watermark, tags) => {
                 self.earlier_tags = tags.clone();

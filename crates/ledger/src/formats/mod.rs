@@ -13,6 +13,7 @@ pub(crate) mod gauges;
 mod leases;
 pub(crate) mod model;
 mod partial_labels;
+pub(crate) mod passes;
 pub(crate) mod plan;
 mod predecessors;
 mod ranged_fingerprints;
@@ -147,6 +148,10 @@ field_in_formats! {
     since_format_11, Format::V11..
 }
 field_in_formats! {
+    /// Marks a field that format 11 added and format 12 removed.
+    only_format_11, Format::V11..Format::V12
+}
+field_in_formats! {
     /// Marks a field that format 12 added.
     since_format_12, Format::V12..
 }
@@ -201,6 +206,7 @@ impl Ledger {
                 Format::V11 => {
                     self.keep_older_inputs_first();
                     self.note_loaded_commits();
+                    self.begin_lone_work();
                     Format::V12
                 }
                 Format::V12 => unreachable!("no format is later"),

@@ -5,7 +5,7 @@
 //! simulation, on every disk, and the run begins again from its last commit.
 
 use serde::{Deserialize, Serialize};
-use stratus_grid::Block;
+use stratus_grid::{Block, Digest};
 use stratus_planner::NodeId;
 
 use crate::{Format, Iteration, Ledger, Run, RunId, SimId, Summary};
@@ -22,6 +22,11 @@ pub struct Dispute {
     pub results: [(NodeId, Summary); 2],
     /// The node that computes the block a third time.
     pub arbiter: NodeId,
+}
+
+impl Summary {
+    /// Stands for a failure of the model, wherever two machines' results are compared.
+    pub const FAILURE: Summary = Summary { digest: Digest(!0), statistics: Vec::new() };
 }
 
 impl Ledger {
@@ -63,7 +68,10 @@ impl Ledger {
     /// Lets no work of a node count, since it has computed wrongly in the simulation `shown_by`.
     pub(crate) fn convict(&mut self, faulty: NodeId, shown_by: SimId) {
         self.abandon_work_of(faulty, None);
-        self.doubt_work_of(faulty, shown_by);
+        match self.format() >= Format::V12 {
+            true => self.doubt_work_of(faulty),
+            false => self.doubt_unchecked_work_of(faulty, shown_by),
+        }
         if !self.member(faulty).is_faulty {
             self.mark_faulty(faulty);
         }

@@ -81,7 +81,11 @@ impl Ledger {
         if self.simulations[&id].committed >= Some(iteration) {
             return self.fail_on_difference(run, message);
         }
-        let failure = SimulationFailure { iteration, message: self.doubt_all_work(id, message) };
+        let message = match self.format() >= Format::V12 {
+            true => self.simulations.get_mut(&id).expect("it has a run").doubt_all_work(message),
+            false => self.doubt_unchecked_work(id, message),
+        };
+        let failure = SimulationFailure { iteration, message };
         let sim = self.simulations.get_mut(&id).expect("a run has a simulation");
         sim.mismatch = Some(failure.clone());
         self.fail(id, failure);

@@ -107,6 +107,7 @@ impl Ledger {
             return self.copy_for_fork(fork.parent, from, None, call);
         }
         let id = SimId(self.last_sim.0 + 1);
+        let takes_every_batch = fork.later_batches && fork.without.is_empty();
         let module_file = module.map_or(parent.module_file, |file| file.id);
         let shares_blocks = parent.definition.model.state == fork.definition.model.state;
         let own_base = if shares_blocks { base } else { StateId { sim: id, iteration: from } };
@@ -115,7 +116,10 @@ impl Ledger {
         child.origin = Some(origin.naming_commit(names_commit));
         child.birth = self.birth();
         child.note_loaded_commit(self.format());
-        child.verification = parent.verification.through(from);
+        match self.format() >= Format::V12 {
+            true => child.inherit_doubt(self.newest_of(parent.original())?, takes_every_batch),
+            false => child.verification = parent.verification.through(from),
+        }
         let own_file = |inherited| module.map_or(inherited, NewFile::disk_bytes);
         child.module_file_bytes = parent.module_file_bytes.map(own_file);
         if is_same_model {

@@ -64,7 +64,7 @@ impl Ledger {
         }
         (sim.birth, sim.gives_way) = (self.birth(), is_copy && self.format() >= Format::V11);
         sim.note_loaded_commit(self.format());
-        restore.map(|restore| sim.begin_restore(restore)).transpose()?;
+        restore.map(|restore| sim.begin_restore(restore, &self.verdicts)).transpose()?;
         sim.recount();
         if needs_quota {
             self.check_quota(&sim.definition, sim.holdings())?;

@@ -1,13 +1,13 @@
 //! Decides what follows when two nodes have computed different cells for one block.
 //!
-//! If the block has a twin, a third machine computes the block, and the one that it agrees
-//! with is right. Otherwise, or if there is no third machine, the simulation stops.
+//! If the block has a twin, or the model has failed on only one of the two, a third machine computes
+//! the block, and the one that it agrees with is right. Otherwise, or if there is no third machine, the simulation stops.
 
 use stratus_grid::Block;
 
 use super::receipts::{Difference, Mismatch, Receipts};
 use super::view::RunView;
-use crate::ledger::{Decision, Dispute, Member, Placement};
+use crate::ledger::{Decision, Dispute, Member, Placement, Summary};
 use crate::{Iteration, Ledger, NodeId};
 
 /// Returns whether `iteration`, the next to commit, is free of doubt. If not, it adds any decision
@@ -25,7 +25,8 @@ pub(super) fn review(
         let is_new = view.sim().committed < Some(iteration);
         let has_twin = placement.plan.at(mismatch.block).is_some_and(|it| it.has_twin)
             || view.sim().definition.verifies_all;
-        decisions.push(match is_new && has_twin {
+        let has_failure = mismatch.results.iter().any(|it| it.1 == Summary::FAILURE);
+        decisions.push(match is_new && (has_twin || has_failure) {
             true => appoint(view, iteration, mismatch),
             false => stop(view, iteration, &mismatch),
         });

@@ -1,28 +1,21 @@
-//! Finds, for a new commit, which nodes have passed a check and which have given it unchecked blocks.
+//! Finds the nodes on whose word alone a new commit rests.
 
 use std::collections::BTreeSet;
 
 use super::receipts::Receipts;
-use crate::ledger::{Checks, Placement};
-use crate::message::LastStep;
+use crate::ledger::{Checks, Definition, Placement};
 
 /// The checks of an iteration that has a receipt for every block.
-pub(super) fn of(receipts: &Receipts, placement: &Placement) -> Checks {
-    let has_passed = |it: &LastStep| it.is_sampled || receipts.is_compared(it.block);
-    let passes = receipts.last_steps.iter().filter(|(_, it)| has_passed(it));
-    let passed = BTreeSet::from_iter(passes.clone().map(|&(node, _)| node));
-    let mut unchecked = BTreeSet::new();
+pub(super) fn of(receipts: &Receipts, placement: &Placement, definition: &Definition) -> Checks {
+    let mut lone = BTreeSet::new();
     for (position, assignment) in placement.plan.assignments.iter().enumerate() {
-        let Some(author) = receipts.sole_author(assignment.block) else { continue };
-        // A sample is of the last step that has no twin, and so does not vouch for one that has.
-        if placement.twin(position).is_some() {
-            unchecked.insert(author);
-            continue;
+        lone.extend(receipts.sole_author(assignment.block));
+        // A runner and its twin fold the same shards. A node may have given its shard and then left.
+        if assignment.shards.len() > 1 && !definition.verifies_all {
+            let shards = 0..assignment.shards.len();
+            lone.extend(shards.flat_map(|it| placement.shard_runner(position, it)));
+            lone.extend(assignment.shards.iter().copied());
         }
-        let shards =
-            (0..assignment.shards.len()).flat_map(|it| placement.shard_runner(position, it));
-        unchecked.extend(shards.chain([author]).filter(|node| !passed.contains(node)));
     }
-    let since = passes.map(|(_, it)| it.since).min().unwrap_or_default();
-    Checks { passed: Vec::from_iter(passed), since, unchecked: Vec::from_iter(unchecked) }
+    Checks::lone(lone)
 }

@@ -83,6 +83,7 @@ fn order(
     };
     let name = ProductName {
         recipe: *hash,
+        times_overruled: ledger.times_overruled,
         commits: commits.iter().map(name).collect::<Result<_, Error>>()?,
     };
     let (sim, _) = commits[0];

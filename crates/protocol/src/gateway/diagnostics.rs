@@ -187,6 +187,9 @@ impl Work {
 fn failed(failure: Failure) -> Error {
     match failure.certain {
         true => Error::Failed(format!("the diagnostics cannot be computed: {failure}")),
+        false if failure.is_of_machine => {
+            Error::Unavailable(format!("{failure}; ask another node"))
+        }
         false => Error::Busy(failure.message),
     }
 }

@@ -119,7 +119,15 @@ impl Fetch for Tiles<'_> {
 
     fn sources(&self, ledger: &Ledger, wanted: &Wanted) -> Holders {
         let (state, _) = self.job.order.name.commits[self.pass().commit];
-        ledger.holders(Name::Block(state.block(wanted.home)))
+        let name = Name::Block(state.block(wanted.home));
+        let mut holders = ledger.holders(name);
+        if holders.iter().any(|&it| ledger.member(it).is_faulty) {
+            // Any other node can gather the cells from a faulty holder.
+            holders.retain(|it| !ledger.member(*it).is_faulty);
+            let mut others = ledger.ring(name.scatter()).filter(|it| it.is_schedulable());
+            holders.extend(others.find(|it| !holders.contains(&it.id)).map(|it| it.id));
+        }
+        holders
     }
 
     fn bytes(&self, wanted: &Wanted) -> usize {

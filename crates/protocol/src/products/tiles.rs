@@ -51,6 +51,9 @@ async fn respond(
             let array = offer()?.arrays.get(index).cloned().ok_or(Setback::Unavailable)?;
             cut(cx, boxes.into_iter().map(|region| (array.clone(), region)).collect()).await
         }
+        ProductPart::Results(..) | ProductPart::Sums(..) if cx.is_faulty() => {
+            Err(Setback::Unavailable)
+        }
         ProductPart::Results(pass, boxes) => {
             let job = Job { cx, order, loaded: &*load(cx, order).await? };
             job.product().recipe().passes.get(pass).ok_or(Setback::Unavailable)?;

@@ -3,10 +3,11 @@
 //! The result is neither stored nor taken from the store, because a record that is here may be a
 //! copy of one of theirs.
 
-use stratus_grid::{Block, Digest};
-use stratus_kernel::{Failure, Input, Kernel, NewCells};
+use stratus_grid::Block;
+use stratus_kernel::{Failure, Input, Kernel};
 
 use super::IterationWork;
+use super::excerpt::{compared, summarize};
 use super::job::Inputs;
 use super::settings::STEP_RETRY_DELAY;
 use crate::Turn;
@@ -20,7 +21,7 @@ impl IterationWork {
     pub(super) async fn arbitrate(&self, block: Block) {
         self.opened().await;
         loop {
-            if let Ok(summary) = self.summarize(block).await {
+            if let Some(summary) = compared(self.summarize(block).await) {
                 self.report(BlockResult::ThirdResult(summary));
                 return self.cx.outbox.send_now();
             }
@@ -40,12 +41,7 @@ impl IterationWork {
         cx.observations.request(self, &[area]);
         let state = with_background(gather.run(), gather.parts(&sources)).await;
         let observations = cx.observations.rows(self, Some(area)).await;
-        let step = |kernel: &dyn Kernel, input: &Input, _: &_, _: &mut _| {
-            let mut cells = NewCells::default();
-            let statistics = kernel.step_into(input, &[], &mut cells)?;
-            let digest = Digest::of(input.grid, &cells.into_cells(input.region));
-            Ok(Summary { digest, statistics })
-        };
+        let step = |kernel: &dyn Kernel, input: &Input, _: &_, _: &mut _| summarize(kernel, input);
         let inputs = Inputs { kernel, state, observations, area: Some(area), turn: Turn::Border };
         self.call(block, inputs, step).await
     }

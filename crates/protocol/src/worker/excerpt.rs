@@ -5,12 +5,12 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use stratus_grid::{Block, Cells, Digest, Region};
-use stratus_kernel::{BatchReach, Input, NewCells, Observations, PhaseTimes};
+use stratus_kernel::{BatchReach, Failure, Input, Kernel, NewCells, Observations, PhaseTimes};
 
 use super::Worker;
 use super::settings::{EXCERPT_BYTES, MAX_EXCERPT_BYTES, MIN_EXCERPT_DIVISOR};
-use crate::ledger::Definition;
-use crate::message::{Excerpt, PeerResponse};
+use crate::ledger::{Definition, Summary};
+use crate::message::Excerpt;
 use crate::{Account, Iteration, Priority, Turn};
 
 /// A block within `block` that is cheap to send and to compute. Each iteration gets another.
@@ -71,12 +71,20 @@ pub(super) fn cut(
     (sets, body.into())
 }
 
-/// Computes another node's excerpt, and responds with the digest of its cells.
-pub(crate) async fn serve(
-    cx: &Rc<Worker>,
-    excerpt: Excerpt,
-    mut body: Bytes,
-) -> Option<PeerResponse> {
+/// Takes a step, and keeps only the digest of its cells and its statistics.
+pub(super) fn summarize(kernel: &dyn Kernel, input: &Input) -> Result<Summary, Failure> {
+    let mut cells = NewCells::default();
+    let statistics = kernel.step_into(input, &[], &mut cells)?;
+    Ok(Summary { digest: Digest::of(input.grid, &cells.into_cells(input.region)), statistics })
+}
+
+/// What every sound machine gets for the same step. `None` if this one lacked time or memory.
+pub(super) fn compared(outcome: Result<Summary, Failure>) -> Option<Summary> {
+    outcome.map_or_else(|failure| failure.certain.then_some(Summary::FAILURE), Some)
+}
+
+/// Computes an excerpt.
+pub(crate) async fn compute(cx: &Rc<Worker>, excerpt: Excerpt, mut body: Bytes) -> Option<Summary> {
     let Excerpt { id, priority, statistics, sets } = excerpt;
     let definition = cx.ledger().simulations.get(&id.sim)?.definition.clone();
     let kernel = cx.kernels.get(id.sim, &definition).await.ok()?;
@@ -94,15 +102,13 @@ pub(crate) async fn serve(
         let observations = &Vec::from_iter(sets.into_iter().map(sort));
         let (grid, state, statistics, iteration) = (&grid, &state, &statistics, id.iteration);
         let input = Input { grid, region, iteration, substep: 0, state, observations, statistics };
-        let mut cells = NewCells::default();
         // The kernel's clock is reset, or the next step on this thread would be charged.
-        let (stepped, _) = (kernel.step_into(&input, &[], &mut cells), PhaseTimes::take());
-        stepped.ok().map(|_| Digest::of(grid, &cells.into_cells(region)))
+        (compared(summarize(&*kernel, &input)), PhaseTimes::take()).0
     };
     let (class, account) = (-i64::from(priority), Account::of(&definition, Some(id.sim)));
     let priority =
         Priority::Step { class, replay: false, iteration: 0, turn: Turn::Border, account };
     let timed = cx.rt.compute(priority, step).await;
     cx.meter.ran_job(timed.cpu, cx.config.threads);
-    timed.value.filter(|_| timed.is_sound).map(PeerResponse::Stepped)
+    timed.value.filter(|_| timed.is_sound)
 }

@@ -9,6 +9,7 @@ use stratus_kernel::{Failure, Reach, RowCheck};
 
 use super::IterationWork;
 use super::job::Inputs;
+use crate::kernels::faulty_hardware;
 use crate::ledger::Definition;
 use crate::message::Area;
 
@@ -128,13 +129,8 @@ impl IterationWork {
             self.cx.observations.fetch_again(self, area);
         }
         self.overlays.forget().await;
-        void_result()
+        faulty_hardware()
     }
-}
-
-/// The end of a step whose result does not count, because of a fault of this machine.
-pub(super) fn void_result() -> Failure {
-    Failure { is_postponed: true, ..Failure::of_machine("this machine's hardware is faulty") }
 }
 
 #[cfg(test)]

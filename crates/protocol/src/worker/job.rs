@@ -5,8 +5,9 @@ use std::sync::Arc;
 use stratus_grid::{Block, Cells};
 use stratus_kernel::{Failure, Input, Kernel, Observations, PhaseTimes, Profile};
 
-use super::input_check::{InputCheck, void_result};
+use super::input_check::InputCheck;
 use super::{BlockTask, IterationWork};
+use crate::kernels::faulty_hardware;
 use crate::ledger::{Assignment, Definition};
 use crate::message::{Area, BlockResult};
 use crate::transfer::Gather;
@@ -125,7 +126,7 @@ impl IterationWork {
         });
         cx.unchecked_time.update(|sum| sum + timed.cpu);
         if !timed.is_sound {
-            return Err(void_result());
+            return Err(faulty_hardware());
         }
         if let Err(flipped) = checked {
             drop(overlay);

@@ -67,9 +67,8 @@ pub const STEP_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 // Used by `spot_check.rs`.
 
-/// Steps are sampled in the iterations that are multiples of this. Every anchor is one, so the last
-/// verified commit is still kept when a machine is found faulty.
-pub const CHECK_PERIOD: u64 = crate::ledger::ANCHOR_INTERVAL / 5;
+/// Steps are sampled in a run's first iteration, and in those that are multiples of this.
+pub const CHECK_PERIOD: u64 = 10;
 /// A run's last iteration is sampled too, once the steps since the last sample have taken this long.
 pub const MIN_UNCHECKED_TIME: Duration = Duration::from_millis(500);
 /// How long a receipt waits for each machine that is asked, beyond the time of the step itself.

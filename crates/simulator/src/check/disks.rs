@@ -230,7 +230,7 @@ impl World {
     fn is_right(&self, id: BlockId, history: u8, payload: &Bytes, definition: &Definition) -> bool {
         let mut verified = self.oracle.disks.verified.borrow_mut();
         if verified.get(&(id, history)) == Some(payload)
-            || self.oracle.wrong_bits.is_spoilt(id.state())
+            || self.oracle.wrong_bits.exposed.is_spoilt(id.state())
         {
             return true;
         }

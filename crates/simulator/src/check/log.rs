@@ -94,6 +94,7 @@ impl World {
                 Seen { committed, started, has_failed, batches, next_sequence, ..seen },
             );
         }
+        self.oracle.wrong_bits.exposed.check(ledger);
         let is_gone = |id: &SimId, _: &mut _| !ledger.simulations.contains_key(id);
         for (id, _) in self.oracle.simulations.extract_if(.., is_gone) {
             let was_asked = self.oracle.doomed.contains(&id);
@@ -118,6 +119,7 @@ impl World {
             return Seen::default();
         };
         self.marks.insert("a simulation was forked");
+        self.oracle.wrong_bits.exposed.note_fork(ledger, fork.parent, sim);
         let (from, name) = (sim.base.iteration, &sim.name);
         let parent = &self.oracle.simulations[&fork.parent];
         // Only the parent's recent batches can have been recorded by this same entry.
@@ -201,10 +203,10 @@ impl World {
         let kept = seen.retained_from.max(sim.base.iteration);
         Promise::Durable.require(sim.oldest() <= kept, format_args!("{name} expired {kept} early"));
         for iteration in seen.committed.map_or(0, |done| done + 1)..=newest {
-            if iteration > 0 && !self.oracle.wrong_bits.is_spoilt(sim.state(iteration)) {
+            if iteration > 0 && !self.oracle.wrong_bits.exposed.is_spoilt(sim.state(iteration)) {
                 self.check_result(sim, batches, iteration);
             }
-            if self.oracle.wrong_bits.is_spoilt(sim.state(iteration)) {
+            if self.oracle.wrong_bits.exposed.is_spoilt(sim.state(iteration)) {
                 break;
             }
             let machines = self.machines_holding_state(sim, iteration);
@@ -271,9 +273,9 @@ impl World {
         }
         let agrees = summary.digest == Digest::of(&sim.definition.grid, &cells)
             && summary.statistics == [statistic];
-        let exposed = self.oracle.wrong_bits.exposed.as_mut();
-        if let Some(exposed) = exposed.filter(|it| it.sim == sim.id && !agrees) {
-            return exposed.first_wrong = Some(iteration);
+        let exposed = self.oracle.wrong_bits.exposed.first_wrong.get_mut(&sim.id);
+        if let Some(first_wrong) = exposed.filter(|_| !agrees) {
+            return *first_wrong = Some(iteration);
         }
         let how = format_args!("{iteration} of {name} differs from the reference");
         Promise::ExactlyOnce.require(agrees, how);

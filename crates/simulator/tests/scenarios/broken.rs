@@ -1,6 +1,6 @@
 //! A processor breaks, in a cluster that has no twins.
 
-use stratus_protocol::{Error, Request};
+use stratus_protocol::{Error, Request, Response, SimId};
 use stratus_simulator::{Broken, HostId};
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -71,47 +71,113 @@ fn a_faulty_node_stays_faulty_when_a_disk_moves_to_its_machine() {
     });
 }
 
+/// A simulation at iteration 29, whose last few commits are wrong. Nobody has been named yet.
+fn spoilt(seed: u64) -> (Scene, HostId) {
+    let (mut scene, wrong) = scene(seed, 3 + seed as usize % 4, false);
+    let sim = scene.sim;
+    scene.world.expose(sim);
+    scene.world.set_times(SECOND / 1000, SECOND / 20_000);
+    scene.world.break_during_run(wrong, sim, [24, 29]);
+    scene.world.run(sim, 29).unwrap();
+    assert!(scene.world.first_wrong(sim).is_some() && faulty(&scene).is_empty());
+    (scene, wrong)
+}
+
+fn first_in_doubt(scene: &Scene, sim: SimId) -> Option<u64> {
+    scene.world.ledger().simulations[&sim].verification.doubt.as_ref().map(|it| it.first)
+}
+
 #[test]
-fn a_sample_names_the_machine_and_a_fork_goes_on_from_the_last_verified_commit() {
+fn a_sample_names_the_machine_and_a_fork_goes_on_from_the_last_right_commit() {
     each_seed(|seed| {
-        let (mut scene, wrong) = scene(seed, 3 + seed as usize % 4, false);
-        let sim = scene.sim;
-        scene.world.expose(sim);
-        scene.world.set_broken(wrong, Some(Broken::Subtly));
-        scene.world.run(sim, 26).unwrap();
+        let (mut scene, wrong) = spoilt(seed);
         scene.observe("b");
-        let Err(Error::Failed(why)) = scene.world.run(sim, 50) else { panic!("it ran") };
+        let Err(Error::Failed(why)) = scene.world.run(scene.sim, 50) else { panic!("it ran") };
         assert!(why.contains(&format!("on {} has", scene.member(wrong).machine)), "{why}");
-        assert!(why.contains("the last that was verified is 20"), "{why}");
-        assert!(scene.simulation().committed < Some(30));
-        assert_eq!(faulty(&scene), [wrong]);
-        scene.world.go_on_after_doubt();
+        assert_eq!((faulty(&scene), scene.simulation().committed), (vec![wrong], Some(29)));
+        scene.world.go_on_after_doubt(scene.sim);
         scene.world.recover();
     });
 }
 
 #[test]
-fn a_pass_with_another_model_does_not_vouch_for_the_model_that_is_computed_wrongly() {
+fn a_run_of_one_iteration_is_sampled() {
     each_seed(|seed| {
         let (mut scene, wrong) = scene(seed, 3 + seed as usize % 4, false);
-        let (sim, mut other) = (scene.sim, (*scene.simulation().definition).clone());
-        (other.stored_module, other.model.module) = (None, vec![7; 8].into());
-        let other = scene.world.create(other);
-        scene.world.expose(sim);
+        scene.world.expose(scene.sim);
         scene.world.set_broken(wrong, Some(Broken::Subtly));
-        scene.world.run(sim, 26 + seed % 2 * 3).unwrap();
+        scene.world.run(scene.sim, 24).unwrap_err();
+        assert_eq!((faulty(&scene), scene.simulation().committed), (vec![wrong], Some(23)));
+        assert_eq!(scene.world.recheck(scene.sim), None);
+        scene.world.call(Request::ClearFailure { sim: scene.sim }).unwrap();
+        scene.world.run(scene.sim, 30).unwrap();
+    });
+}
 
-        let passed_after = scene.member(wrong).passed_after;
+#[test]
+fn samples_that_pass_clear_no_commit_in_a_simulation_or_its_forks() {
+    each_seed(|seed| {
+        let (mut scene, wrong) = spoilt(seed);
+        let (sim, mut tuned) = (scene.sim, scene.fork(29));
         scene.world.set_broken(wrong, None);
-        scene.world.run(other, 20).unwrap();
-        assert!(scene.member(wrong).passed_after > passed_after);
+        (tuned.definition.stored_module, tuned.definition.model.module) = (None, vec![7; 8].into());
+        let Ok(Response::Simulation(tuned)) = scene.world.call(Request::Fork(tuned)) else {
+            panic!("it was not forked")
+        };
+        scene.world.run(tuned, 50).unwrap();
+        scene.world.run(sim, 50).unwrap();
 
+        // The checkers require the doubt from now on.
         scene.world.set_broken(wrong, Some(Broken::Subtly));
-        let Err(Error::Failed(why)) = scene.world.run(sim, 50) else { panic!("it ran") };
-        assert!(why.contains("the last that was verified is 20"), "{why}");
-        assert_eq!(scene.world.ledger().simulations[&other].verification.doubt, None);
-        scene.world.go_on_after_doubt();
-        scene.world.recover();
+        scene.world.run(sim, 70).unwrap_err();
+        assert_eq!(first_in_doubt(&scene, tuned), Some(29));
+        assert_eq!(scene.world.recheck(sim), scene.world.first_wrong(sim));
+        assert_eq!(first_in_doubt(&scene, tuned), Some(29));
+    });
+}
+
+#[test]
+fn a_recheck_of_its_parent_ends_the_doubt_of_a_sound_fork() {
+    each_seed(|seed| {
+        let (mut scene, _) = spoilt(seed);
+        let forks = [13, 29].map(|it| scene.world.repeat(scene.sim, it, false));
+        scene.world.run(scene.sim, 50).unwrap_err();
+        assert_eq!(forks.map(|it| first_in_doubt(&scene, it)), [Some(13), Some(29)]);
+        scene.world.recheck(scene.sim);
+        assert_eq!(forks.map(|it| first_in_doubt(&scene, it)), [None, Some(29)]);
+    });
+}
+
+#[test]
+fn wrong_work_stays_in_doubt_when_it_has_expired() {
+    each_seed(|seed| {
+        let (mut scene, wrong) = spoilt(seed);
+        let (sim, other) = (scene.sim, scene.world.repeat(scene.sim, 20, false));
+        scene.world.set_paused(wrong, true);
+        scene.world.run(sim, 170).unwrap();
+        scene.world.set_paused(wrong, false);
+        scene
+            .world
+            .until("it is back", |it| it.ledger().members.iter().all(|it| it.is_schedulable()));
+        assert!(scene.simulation().oldest() > 29);
+        scene.world.run(other, 100).unwrap_err();
+        assert_eq!((faulty(&scene), first_in_doubt(&scene, sim)), (vec![wrong], Some(1)));
+    });
+}
+
+#[test]
+fn a_recheck_narrows_a_doubt_that_begins_before_the_retention() {
+    each_seed(|seed| {
+        let (mut scene, _) = scene(seed, 3 + seed as usize % 4, false);
+        scene.world.run(scene.sim, 130).unwrap();
+        scene.world.until("it has expired", |it| it.ledger().simulations[&scene.sim].oldest() > 0);
+        let stored = &scene.world.ledger().checkpoints[&scene.simulation().state(130)];
+        let wrong = scene.host_of(stored.plan().assignments[0].nodes[0]);
+        scene.world.expose(scene.sim);
+        scene.world.break_during_run(wrong, scene.sim, [131, 160]);
+        scene.world.run(scene.sim, 160).unwrap_err();
+        assert!(first_in_doubt(&scene, scene.sim) <= Some(scene.simulation().oldest()));
+        scene.world.go_on_after_doubt(scene.sim);
     });
 }
 
@@ -125,7 +191,7 @@ fn two_machines_whose_samples_differ_are_both_named_and_neither_is_blamed() {
         assert!(why.contains("on m0") && why.contains("on m1"), "{why}");
         assert_eq!(faulty(&scene), []);
         scene.world.set_broken(wrong, None);
-        scene.world.go_on_after_doubt();
+        scene.world.go_on_after_doubt(scene.sim);
     });
 }
 
