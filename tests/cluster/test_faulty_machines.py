@@ -19,6 +19,8 @@ from stratus.status import render
 CASE = Case((8, 60, 80))
 #: A number that is nowhere in a node's memory but in the model.
 DECAY = 0.9871234567891234
+#: The first iteration that uses it. The sample of a run's first iteration comes too early.
+FIRST_WRONG = 15
 
 
 def decaying(reports=False):
@@ -38,8 +40,8 @@ def decaying(reports=False):
             emit.diagnostics(t=obs.t)
 
     @model.aggregate
-    def aggregate(cell, total):
-        cell.t = cell.t * DECAY + total.t
+    def aggregate(cell, total, state):
+        cell.t = cell.t * (DECAY if state.iteration >= FIRST_WRONG else 0.5) + total.t
 
     return model
 
@@ -101,7 +103,7 @@ def test_commits_of_a_faulty_machine_are_in_doubt_and_a_fork_goes_on(cluster, tm
         sim.run(100)
     assert faulty(cluster) == [wrong.id]
     doubt = sim.status()["doubt"]
-    assert doubt["first"] <= 14
+    assert doubt["first"] <= FIRST_WRONG
     with pytest.warns(stratus.DoubtfulCommitWarning, match=wrong.machine):
         exported = xr.open_zarr(sim.export(tmp_path / "doubtful.zarr"))
     with pytest.warns(stratus.DoubtfulCommitWarning):
@@ -113,11 +115,14 @@ def test_commits_of_a_faulty_machine_are_in_doubt_and_a_fork_goes_on(cluster, tm
         assert sim.derive(top=stratus.field("t").max("z")).attrs["stratus_doubt"]
     with pytest.warns(stratus.DoubtfulCommitWarning):
         assert sim.read(slice(9, 15)).attrs["stratus_doubt"]
+
+    assert f"The first was {FIRST_WRONG}." in command(cluster, "go-on", "forecast", "mended")
+    doubt = sim.status()["doubt"]
+    assert doubt["first"] == FIRST_WRONG
+    assert {it["name"] for it in cluster.simulations()} == {"forecast", "mended"}
     assert "stratus_doubt" not in sim.read(doubt["first"] - 1).attrs
     check_that_reports_are_in_doubt(sim, doubt)
     check_the_header_of_a_doubt(Client(cluster.url, cluster.token))
-
-    assert "The first was 14." in command(cluster, "go-on", "forecast", "mended")
     assert_same_bits(cluster.open("mended").run(100), CASE.expected(decaying(), sent, 100))
     command(cluster, "clear-fault", str(wrong.id), "--by", "id")
     assert faulty(cluster) == []
@@ -135,15 +140,101 @@ def test_go_on_keeps_the_stop_rule_and_its_first_commit(cluster):
     assert_same_bits(mended.read(), CASE.expected(decaying(), sent, 100))
 
 
+@pytest.mark.filterwarnings("ignore::stratus.DoubtfulCommitWarning")
+def test_go_on_mends_a_sound_fork_and_refuses_one_that_begins_with_wrong_cells(cluster):
+    sim, sent, wrong = start(cluster)
+    sim.fork("sound", 13)
+    spoil_the_compiled_model(wrong)
+    sim.run(17)
+    spoilt = sim.fork("spoilt", 17)
+    with pytest.raises(stratus.ModelError, match="has computed wrong"):
+        sim.run(100)
+    assert "All the commits of sound were right" in command(cluster, "go-on", "sound", "mended")
+    assert cluster.open("sound").status()["doubt"] is None
+    assert_same_bits(cluster.open("mended").run(20), CASE.expected(decaying(), sent, 20))
+    with pytest.raises(stratus.ConflictError, match="keeps no earlier commit"):
+        spoilt.go_on("refused")
+    assert spoilt.status()["doubt"]["first"] == 17
+
+
+def test_a_named_node_computes_no_product_and_no_diagnostics(cluster):
+    sim, _, wrong = start(cluster, reports=True, verify="all")
+    sim.tag("analysis", 13)
+    spoil_the_compiled_model(wrong)
+    sim.run(30)
+    assert faulty(cluster) == [wrong.id]
+    top = sim.derive("analysis", top=stratus.field("t").max("z"))["top"]
+    assert (top == sim.read(13)["t"].max("z")).all()
+
+    def tiles():
+        return {
+            it["id"]: it["counters"].get("product_tiles", 0) for it in cluster.status()["nodes"]
+        }
+
+    eventually(lambda: sum(tiles().values()))
+    assert tiles()[wrong.id] == 0
+    answer = Client(wrong.url, cluster.token).send(
+        "GET", "/v1/simulations/forecast/batches/first/diagnostics"
+    )
+    assert answer.status == 503
+    assert len(sim.diagnostics("first"))
+
+
+def test_a_wrong_statistic_is_found_by_a_sample(cluster):
+    model = stratus.Model(state={"t": "f4"}, statistics={"heat": stratus.Sum(2**-10)})
+
+    @model.aggregate
+    def aggregate(cell, total, state, emit):
+        emit.statistics(heat=DECAY * cell.t)
+
+    (sim := cluster.simulation("forecast", model, CASE.initial)).run(13)
+    wrong = next(it for it in cluster.nodes if it.id == sim.blocks()[0]["node"])
+    spoil_the_compiled_model(wrong)
+    with pytest.raises(stratus.ModelError, match=f"on {wrong.machine} has computed wrong"):
+        sim.run(30)
+
+
+def test_a_step_that_fails_on_one_machine_gets_that_machine_named(cluster):
+    sim, sent, wrong = start(cluster, verify="all")
+    # This bit is in the exponent, so the step overflows.
+    assert hardware.flip(wrong.pid, struct.pack("<d", DECAY), byte=7)
+    assert_same_bits(sim.run(30), CASE.expected(decaying(), sent, 30))
+    assert faulty(cluster) == [wrong.id]
+
+
+@pytest.mark.filterwarnings("ignore::stratus.DoubtfulCommitWarning")
+def test_the_archive_keeps_a_doubt_and_what_may_yet_come_into_doubt(cluster, tmp_path):
+    (tmp_path / "archive").mkdir()
+    cluster.archive.set(tmp_path / "archive")
+    sim, _, wrong = start(cluster)
+    deleted = sim.fork("deleted", 13)
+    cluster.archive.wait()
+    deleted.delete()
+    spoil_the_compiled_model(wrong)
+    with pytest.raises(stratus.ModelError, match="has computed wrong"):
+        sim.run(100)
+    cluster.archive.wait()
+    cluster.archive.undelete("deleted")
+    assert wrong.machine in cluster.open("deleted").status()["doubt"]["reason"]
+    cluster.archive.wait()
+    with stratus.LocalCluster(2, threads=1) as other:
+        other.archive.restore(tmp_path / "archive", at={"forecast": 14}, read_only=True)
+        doubts = [other.open(name).status()["doubt"] for name in ("forecast", "deleted")]
+    assert [it["first"] for it in doubts] == [sim.status()["doubt"]["first"], 13]
+
+
 def check_that_reports_are_in_doubt(sim, doubt):
     for read in sim.statistics, lambda: sim.probes["mast"]:
         with pytest.warns(stratus.DoubtfulCommitWarning):
             assert doubt["reason"] in read().attrs["stratus_doubt"]
     with pytest.warns(stratus.DoubtfulCommitWarning):
+        sim.history()
+    with pytest.warns(stratus.DoubtfulCommitWarning):
         sim.diagnostics(CASE.batch(0), on="analysis")
     with warnings.catch_warnings(action="error", category=stratus.DoubtfulCommitWarning):
         assert "stratus_doubt" not in sim.statistics(0, doubt["first"]).attrs
         sim.diagnostics("first")
+        sim.history(0, doubt["first"])
 
 
 def check_the_header_of_a_doubt(client):

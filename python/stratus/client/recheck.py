@@ -1,7 +1,7 @@
 """Narrows a simulation's doubt, by having its commits computed again.
 
-A recheck is a temporary fork with the same batches, in which two machines compute every block. The
-cluster compares each of its commits with the parent's, and ends the doubt about those that are equal.
+A recheck is a temporary fork with the same batches, in which two machines compute every block.
+The cluster compares its commits with the parent's, and ends the doubt about those that are equal.
 """
 
 import contextlib

@@ -207,6 +207,10 @@ impl Ledger {
                 self.fail(id, SimulationFailure { iteration: newest + 1, message });
             }
         }
+        // That machine may be why a replay has failed.
+        let failed =
+            self.simulations.values().filter(|it| !it.verification.replay_failures.is_empty());
+        Vec::from_iter(failed.map(|it| it.id)).into_iter().for_each(|id| self.retry_replays(id));
         self.verdicts.push(Verdict { at, machine, reason });
         self.note_catalog_change();
     }

@@ -117,14 +117,23 @@ impl Ledger {
                  ({message}). Remove the faulty machine, and fork from the last commit"
             )));
         }
-        let has_failed_replay = !std::mem::take(&mut sim.verification.replay_failures).is_empty();
         if std::mem::replace(&mut sim.failure, sim.mismatch.clone()).is_some() {
+            sim.verification.replay_failures.clear();
             sim.crashes.clear();
             self.restart_runs(self.runs_of(id).map(|(run, _)| run).collect());
-        } else if has_failed_replay {
-            let replays = self.runs_of(id).filter(|(_, run)| run.replay_to.is_some());
-            self.restart_runs(replays.map(|(run, _)| run).collect());
+        } else if !sim.verification.replay_failures.is_empty() {
+            self.retry_replays(id);
         }
         Ok(())
+    }
+
+    /// Lets the failed replays of a simulation try again.
+    pub(crate) fn retry_replays(&mut self, id: SimId) {
+        self.simulations
+            .get_mut(&id)
+            .into_iter()
+            .for_each(|it| it.verification.replay_failures.clear());
+        let replays = self.runs_of(id).filter(|(_, run)| run.replay_to.is_some());
+        self.restart_runs(replays.map(|(run, _)| run).collect());
     }
 }

@@ -71,16 +71,17 @@ fn a_faulty_node_stays_faulty_when_a_disk_moves_to_its_machine() {
     });
 }
 
-/// A simulation at iteration 29, whose last few commits are wrong. Nobody has been named yet.
-fn spoilt(seed: u64) -> (Scene, HostId) {
+/// A simulation at iteration 29, whose last few commits are wrong. Nobody has been named yet. It has a
+/// fork of the right commit 23.
+fn spoilt(seed: u64) -> (Scene, HostId, SimId) {
     let (mut scene, wrong) = scene(seed, 3 + seed as usize % 4, false);
-    let sim = scene.sim;
+    let (sim, sound) = (scene.sim, scene.world.repeat(scene.sim, 23, false));
     scene.world.expose(sim);
     scene.world.set_times(SECOND / 1000, SECOND / 20_000);
     scene.world.break_during_run(wrong, sim, [24, 29]);
     scene.world.run(sim, 29).unwrap();
     assert!(scene.world.first_wrong(sim).is_some() && faulty(&scene).is_empty());
-    (scene, wrong)
+    (scene, wrong, sound)
 }
 
 fn first_in_doubt(scene: &Scene, sim: SimId) -> Option<u64> {
@@ -90,13 +91,27 @@ fn first_in_doubt(scene: &Scene, sim: SimId) -> Option<u64> {
 #[test]
 fn a_sample_names_the_machine_and_a_fork_goes_on_from_the_last_right_commit() {
     each_seed(|seed| {
-        let (mut scene, wrong) = spoilt(seed);
+        let (mut scene, wrong, _) = spoilt(seed);
         scene.observe("b");
         let Err(Error::Failed(why)) = scene.world.run(scene.sim, 50) else { panic!("it ran") };
         assert!(why.contains(&format!("on {} has", scene.member(wrong).machine)), "{why}");
         assert_eq!((faulty(&scene), scene.simulation().committed), (vec![wrong], Some(29)));
         scene.world.go_on_after_doubt(scene.sim);
         scene.world.recover();
+    });
+}
+
+#[test]
+fn a_replay_that_a_faulty_machine_has_spoilt_is_repeated_once_that_is_named() {
+    each_seed(|seed| {
+        let (mut scene, ..) = spoilt(seed);
+        scene.world.read(scene.sim, 15).unwrap_err();
+        assert!(
+            scene.simulation().doubt_about(15).is_some() && scene.simulation().failure.is_none()
+        );
+        scene.world.run(scene.sim, 50).unwrap_err();
+        scene.world.read(scene.sim, 15).unwrap();
+        scene.world.go_on_after_doubt(scene.sim);
     });
 }
 
@@ -117,7 +132,7 @@ fn a_run_of_one_iteration_is_sampled() {
 #[test]
 fn samples_that_pass_clear_no_commit_in_a_simulation_or_its_forks() {
     each_seed(|seed| {
-        let (mut scene, wrong) = spoilt(seed);
+        let (mut scene, wrong, _) = spoilt(seed);
         let (sim, mut tuned) = (scene.sim, scene.fork(29));
         scene.world.set_broken(wrong, None);
         (tuned.definition.stored_module, tuned.definition.model.module) = (None, vec![7; 8].into());
@@ -139,10 +154,10 @@ fn samples_that_pass_clear_no_commit_in_a_simulation_or_its_forks() {
 #[test]
 fn a_recheck_of_its_parent_ends_the_doubt_of_a_sound_fork() {
     each_seed(|seed| {
-        let (mut scene, _) = spoilt(seed);
-        let forks = [13, 29].map(|it| scene.world.repeat(scene.sim, it, false));
+        let (mut scene, _, sound) = spoilt(seed);
+        let forks = [sound, scene.world.repeat(scene.sim, 29, false)];
         scene.world.run(scene.sim, 50).unwrap_err();
-        assert_eq!(forks.map(|it| first_in_doubt(&scene, it)), [Some(13), Some(29)]);
+        assert_eq!(forks.map(|it| first_in_doubt(&scene, it)), [Some(23), Some(29)]);
         scene.world.recheck(scene.sim);
         assert_eq!(forks.map(|it| first_in_doubt(&scene, it)), [None, Some(29)]);
     });
@@ -151,8 +166,8 @@ fn a_recheck_of_its_parent_ends_the_doubt_of_a_sound_fork() {
 #[test]
 fn wrong_work_stays_in_doubt_when_it_has_expired() {
     each_seed(|seed| {
-        let (mut scene, wrong) = spoilt(seed);
-        let (sim, other) = (scene.sim, scene.world.repeat(scene.sim, 20, false));
+        let (mut scene, wrong, other) = spoilt(seed);
+        let sim = scene.sim;
         scene.world.set_paused(wrong, true);
         scene.world.run(sim, 170).unwrap();
         scene.world.set_paused(wrong, false);
