@@ -1,78 +1,22 @@
 //! Checksums that find a bit which has flipped while cells were in memory.
 //!
 //! A step reads all of its own block, but only the faces of its neighbours. So a margin divides
-//! each axis in three, and a seal has a sum for each of the 27 zones. A plain sum costs far less
-//! than a [digest](crate::Digest), and any change to one word changes it.
+//! each axis in three, and a seal has a [checksum] for each of the 27 zones. That costs far less than a
+//! [digest](crate::Digest). A reader may want a few cells of the middle, so a seal also has *marks*:
+//! the checksums of all the bytes up to some places.
 
 use std::array::from_fn;
 use std::ops::Range;
 
-use fearless_simd::{Level, dispatch, prelude::*, u8x16, u32x4};
+use crate::checksum::Rows;
+use crate::{Cell, Cells, Margin, Region, checksum};
 
-use crate::{Cell, Cells, Margin, Region};
-
-/// Shorter runs are summed without the loop for wide vectors, which is slow to start and to end.
-const MIN_LONG_RUN_BYTES: usize = 256;
-
-/// The sum, modulo 2^32, of the words of `bytes`, whose length is a multiple of 4.
-pub fn checksum(bytes: &[u8]) -> u32 {
-    dispatch!(Level::new(), _ => sum_words(bytes))
-}
-
-#[inline(always)]
-fn sum_words(bytes: &[u8]) -> u32 {
-    bytes.as_chunks().0.iter().fold(0, |sum, &word| sum.wrapping_add(u32::from_le_bytes(word)))
-}
-
-/// The checksum of the same `columns` of each of `rows`.
-fn sum_columns(rows: &[u8], row_bytes: usize, columns: Range<usize>) -> u32 {
-    if columns.is_empty() {
-        return 0;
-    } else if columns.len() == row_bytes {
-        return checksum(rows);
-    }
-    if columns.len() >= MIN_LONG_RUN_BYTES {
-        let runs = rows.chunks(row_bytes).map(|row| &row[columns.clone()]);
-        return runs.map(checksum).fold(0, u32::wrapping_add);
-    }
-    let rest = columns.end - columns.len() % 16;
-    let quads = dispatch!(Level::new(), simd => {
-        let (mut sums, mut at) = (u32x4::splat(simd, 0), columns.start);
-        while at + 48 <= rest {
-            sums += sum_down::<_, 3>(simd, rows, row_bytes, at);
-            at += 48;
-        }
-        while at < rest {
-            sums += sum_down::<_, 1>(simd, rows, row_bytes, at);
-            at += 16;
-        }
-        <[u32; 4]>::from(sums)
-    });
-    let words = (rest..columns.end).step_by(4).flat_map(|at| rows[at..].chunks(row_bytes));
-    words.map(|it| sum_words(&it[..4])).chain(quads).fold(0, u32::wrapping_add)
-}
-
-/// Sums `N` vectors at `offset` in each of `rows`. Each row may miss the cache, and the loop is so
-/// short that many of those waits overlap.
-#[inline(always)]
-fn sum_down<S: Simd, const N: usize>(
-    simd: S,
-    rows: &[u8],
-    row_bytes: usize,
-    offset: usize,
-) -> u32x4<S> {
-    let mut sums = u32x4::splat(simd, 0);
-    for row in rows.chunks_exact(row_bytes) {
-        for vector in row[offset..][..16 * N].as_chunks::<16>().0 {
-            sums += u8x16::simd_from(simd, *vector).bitcast::<u32x4<S>>();
-        }
-    }
-    sums
-}
+/// Marks are about this far apart, or one row if that is longer.
+const MARK_BYTES: usize = 32 << 10;
 
 /// The checksum of the cells of `part` that have these `numbers` in its C order.
-fn sum_part(cells: &Cells, part: Region, mut numbers: Range<usize>) -> u32 {
-    let (region, cell_bytes, mut sum) = (cells.region(), cells.cell_bytes(), 0u32);
+fn sum_part(cells: &Cells, part: Region, mut numbers: Range<usize>) -> u64 {
+    let (region, cell_bytes, mut sum) = (cells.region(), cells.cell_bytes(), 0u64);
     let row_bytes = region.extent()[2] as usize * cell_bytes;
     while !numbers.is_empty() {
         let [z, y, x] = part.cell_at(numbers.start);
@@ -80,11 +24,11 @@ fn sum_part(cells: &Cells, part: Region, mut numbers: Range<usize>) -> u32 {
         let width = numbers.len().min((part.high[2] - x) as usize);
         let most_rows = if x == part.low[2] { (part.high[1] - y) as usize } else { 1 };
         let count = most_rows.min(numbers.len() / width);
-        let start = region.index_of([z, y, region.low[2]]) * cell_bytes;
-        let (rows, first) =
-            (&cells.bytes()[start..][..count * row_bytes], (x - region.low[2]) as usize);
-        let columns = first * cell_bytes..(first + width) * cell_bytes;
-        sum = sum.wrapping_add(sum_columns(rows, row_bytes, columns));
+        let offset = region.index_of([z, y, region.low[2]]) * cell_bytes;
+        let (bytes, first) =
+            (&cells.bytes()[offset..][..count * row_bytes], (x - region.low[2]) as usize);
+        let rows = Rows { bytes, row_bytes, offset, stride: row_bytes };
+        sum = sum.wrapping_add(rows.checksum(first * cell_bytes..(first + width) * cell_bytes));
         numbers.start += count * width;
     }
     sum
@@ -95,9 +39,18 @@ fn sum_part(cells: &Cells, part: Region, mut numbers: Range<usize>) -> u32 {
 pub struct Seal {
     /// Where the zones of each axis begin and end.
     cuts: [[u32; 4]; 3],
-    sums: [[[u32; 3]; 3]; 3],
+    sums: [[[u64; 3]; 3]; 3],
     cell_bytes: usize,
-    done_bytes: usize,
+    marks: Vec<Mark>,
+    /// What has been added so far.
+    done: Mark,
+}
+
+/// The checksum of the first so many bytes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Mark {
+    bytes: usize,
+    sum: u64,
 }
 
 impl Seal {
@@ -108,7 +61,13 @@ impl Seal {
             let inner = low.saturating_add(margin[axis]).min(high);
             [low, inner, high.saturating_sub(margin[axis]).max(inner), high]
         });
-        Seal { cuts, sums: Default::default(), cell_bytes, done_bytes: 0 }
+        Seal {
+            cuts,
+            sums: Default::default(),
+            cell_bytes,
+            marks: Vec::new(),
+            done: Mark::default(),
+        }
     }
 
     /// Adds the next cells.
@@ -117,25 +76,30 @@ impl Seal {
         let [_, left_end, right_start, row_bytes] = xs.map(|cut| cut * self.cell_bytes);
         let zone = |cuts: [usize; 4], at: usize| cuts[1..].partition_point(|&cut| cut <= at);
         while !bytes.is_empty() {
-            let (row, start) = (self.done_bytes / row_bytes, self.done_bytes % row_bytes);
+            let offset = self.done.bytes;
+            if offset >= self.marks.last().map_or(0, |it| it.bytes) + MARK_BYTES {
+                self.marks.push(self.done);
+            }
+            let (row, start) = (offset / row_bytes, offset % row_bytes);
             let (z_zone, y) = (zone(zs, row / ys[3]), row % ys[3]);
             // A part of one row, or whole rows that lie in the same zones.
-            let rows = (ys[zone(ys, y) + 1] - y).min(bytes.len() / row_bytes);
+            let rows = (ys[zone(ys, y) + 1] - y).min(bytes.len().min(MARK_BYTES) / row_bytes);
             let run_bytes = (row_bytes - start).min(bytes.len());
             let part;
             (part, bytes) = bytes.split_at(run_bytes * if start == 0 { rows.max(1) } else { 1 });
             let [a, b] = [left_end, right_start].map(|it| it.saturating_sub(start).min(run_bytes));
-            let all = checksum(part);
-            let [left, right] = [0..a, b..run_bytes].map(|it| sum_columns(part, run_bytes, it));
+            let all = checksum(part, offset);
+            let rows = Rows { bytes: part, row_bytes: run_bytes, offset, stride: row_bytes };
+            let [left, right] = [0..a, b..run_bytes].map(|it| rows.checksum(it));
             let sums = &mut self.sums[z_zone][zone(ys, y)];
             let added = [left, all.wrapping_sub(left).wrapping_sub(right), right];
             *sums = from_fn(|x_zone| sums[x_zone].wrapping_add(added[x_zone]));
-            self.done_bytes += part.len();
+            self.done = Mark { bytes: offset + part.len(), sum: self.done.sum.wrapping_add(all) };
         }
     }
 
     /// The zones that meet `part`, as one box, and their checksum.
-    fn cover(&self, part: Region) -> (Region, u32) {
+    fn cover(&self, part: Region) -> (Region, u64) {
         let zones: [Range<usize>; 3] = from_fn(|axis| {
             let cuts = &self.cuts[axis];
             cuts[1..].partition_point(|&cut| cut <= part.low[axis])
@@ -146,7 +110,24 @@ impl Seal {
         let [zs, ys, xs] = zones;
         let rows = self.sums[zs].iter().flat_map(|plane| &plane[ys.clone()]);
         let sums = rows.flat_map(|row| &row[xs.clone()]);
-        (Region { low, high }, sums.copied().fold(0, u32::wrapping_add))
+        (Region { low, high }, sums.copied().fold(0, u64::wrapping_add))
+    }
+
+    /// Pairs of marks that have all of `part` between them, which lies in the sealed `region`.
+    fn spans(&self, region: Region, part: Region) -> Vec<[Mark; 2]> {
+        let mut spans = Vec::<[Mark; 2]>::new();
+        for z in part.low[0]..part.high[0] {
+            let corners = [[z, part.low[1], part.low[2]], [z, part.high[1] - 1, part.high[2] - 1]];
+            let [before, after] = corners.map(|cell| {
+                let offset = region.index_of(cell) * self.cell_bytes;
+                self.marks.partition_point(|it| it.bytes <= offset)
+            });
+            let start = before.checked_sub(1).map_or(Mark::default(), |it| self.marks[it]);
+            let joined = spans.pop_if(|[_, end]| start.bytes <= end.bytes);
+            let end = self.marks.get(after).copied().unwrap_or(self.done);
+            spans.push([joined.map_or(start, |[start, _]| start), end]);
+        }
+        spans
     }
 }
 
@@ -158,7 +139,7 @@ pub struct SealCheck {
     /// How many of those cells have been summed, in C order.
     done: usize,
     /// What the others must sum to.
-    expected: u32,
+    expected: u64,
 }
 
 impl SealCheck {
@@ -192,21 +173,51 @@ impl SealCheck {
 impl Cells {
     /// Whether the cells of `part` are as they were sealed, if they were.
     pub fn is_intact(&self, part: Region) -> bool {
-        SealCheck::new(self, part).is_none_or(SealCheck::finish)
+        let Some((spans, _)) = self.spans_for(part) else {
+            return SealCheck::new(self, part).is_none_or(SealCheck::finish);
+        };
+        spans.iter().all(|[start, end]| {
+            let sum = checksum(&self.bytes()[start.bytes..end.bytes], start.bytes);
+            start.sum.wrapping_add(sum) == end.sum
+        })
+    }
+
+    /// How many bytes [`Cells::is_intact`] reads.
+    pub fn checked_bytes(&self, part: Region) -> usize {
+        self.spans_for(part).map_or_else(|| self.zone_bytes(part), |(_, bytes)| bytes)
+    }
+
+    fn zone_bytes(&self, part: Region) -> usize {
+        let both = self.seal().zip(part.intersect(&self.region()));
+        both.map_or(0, |(seal, part)| seal.cover(part).0.volume() * self.cell_bytes())
+    }
+
+    /// The spans that cover `part`, and their size, if that is less than the size of its zones.
+    fn spans_for(&self, part: Region) -> Option<(Vec<[Mark; 2]>, usize)> {
+        let spans = self.seal()?.spans(self.region(), part.intersect(&self.region())?);
+        let bytes = spans.iter().map(|[start, end]| end.bytes - start.bytes).sum();
+        (bytes < self.zone_bytes(part)).then_some((spans, bytes))
     }
 
     /// A copy of the cells of `part`, unless a bit has flipped since they were sealed. The copy is
-    /// summed in their place, since it is in one piece and in the processor's cache.
+    /// summed in their place, since it is in the processor's cache.
     pub fn copy_if_intact(&self, part: Region) -> Option<Cells> {
-        let mut bytes = Vec::with_capacity(part.volume() * self.cell_bytes());
-        self.append_to(part, &mut bytes);
+        let (region, cell_bytes) = (self.region(), self.cell_bytes());
+        let mut copy = Vec::with_capacity(part.volume() * cell_bytes);
+        self.append_to(part, &mut copy);
         let is_intact = self.seal().is_none_or(|seal| {
             let (covered, expected) = seal.cover(part);
+            let [row_bytes, stride] = [part, region].map(|it| it.extent()[2] as usize * cell_bytes);
+            let planes = copy.chunks(row_bytes * part.extent()[1] as usize).zip(part.low[0]..);
+            let copied = planes.map(|(bytes, z)| {
+                let offset = region.index_of([z, part.low[1], part.low[2]]) * cell_bytes;
+                Rows { bytes, row_bytes, offset, stride }.checksum(0..row_bytes)
+            });
             let others = covered.uncovered_by([part]).into_iter();
-            let sums = others.map(|other| sum_part(self, other, 0..other.volume()));
-            sums.fold(checksum(&bytes), u32::wrapping_add) == expected
+            let others = others.map(|other| sum_part(self, other, 0..other.volume()));
+            copied.chain(others).fold(0, u64::wrapping_add) == expected
         });
-        is_intact.then(|| Cells::new(part, bytes))
+        is_intact.then(|| Cells::new(part, copy))
     }
 }
 
@@ -242,6 +253,7 @@ mod tests {
                 ends.iter().for_each(|&end| check.advance(end));
                 let is_intact = check.finish();
                 assert_eq!(cells.copy_if_intact(part), is_intact.then(|| cells.cut(part, None)));
+                assert_eq!(cells.is_intact(part), is_intact);
                 is_intact
             };
             assert!(is_intact(&bytes));
@@ -249,6 +261,25 @@ mod tests {
             let place = region.index_of(cell) * cell_bytes + below(cell_bytes as u32) as usize;
             bytes[place] ^= 1 << below(8);
             assert!(!is_intact(&bytes));
+        }
+    }
+
+    #[test]
+    fn a_small_box_in_the_middle_is_checked_without_the_rest() {
+        let region = Region { low: [0, 10, 20], high: [9, 210, 320] };
+        let mut bytes = Vec::from_iter((0..region.volume() as u32).flat_map(u32::to_le_bytes));
+        let seal = Cells::new(region, bytes.clone()).sealed([3; 3]).seal().unwrap().clone();
+        for y in (13..200).step_by(9) {
+            let part = Region { low: [4, y, 100], high: [6, y + 3, 102] };
+            let cells = |bytes: &[u8]| Cells::new(region, bytes.to_vec()).with_seal(seal.clone());
+            assert!(
+                cells(&bytes).is_intact(part) && cells(&bytes).checked_bytes(part) < 8 * MARK_BYTES
+            );
+            for cell in [part.low, part.high.map(|it| it - 1)] {
+                bytes[4 * region.index_of(cell)] ^= 1;
+                assert!(!cells(&bytes).is_intact(part));
+                bytes[4 * region.index_of(cell)] ^= 1;
+            }
         }
     }
 

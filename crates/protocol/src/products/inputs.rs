@@ -152,7 +152,13 @@ impl Job<'_> {
                 others.extend(gather.add(&[part], None));
             }
         }
-        let own = own.into_iter().map(|it| storage::cells(&transfer.store, state.block(it), None));
+        let own = own.into_iter().map(async |block| {
+            let cells = storage::cells(&transfer.store, state.block(block), None).await?;
+            let boxes = read.boxes.clone();
+            let check = move || boxes.iter().all(|&it| cells.is_intact(it)).then_some(cells);
+            let checked = self.cx.compute(self.order.priority(), check).await;
+            checked.or_else(|| transfer.store.drop_flipped_block(state.block(block)))
+        });
         let others = Vec::from_iter(others);
         let others = with_background(gather.run(), gather.parts(&others));
         let (own, others) = join(join_each(own), others).await;

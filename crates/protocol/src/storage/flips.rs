@@ -2,8 +2,10 @@
 
 use std::fmt::Debug;
 
-use super::LocalStore;
-use super::cache::Value;
+use bytes::Bytes;
+use stratus_grid::checksum;
+
+use super::{LocalStore, SortedRows};
 use crate::{BlockId, Name, ParcelId};
 
 impl LocalStore {
@@ -20,14 +22,36 @@ impl LocalStore {
         self.memory.borrow_mut().remove_cells(id);
         None
     }
+
+    /// Says whether what has just been taken from a parcel's `rows` may be used. If not, their next
+    /// use reads them again.
+    pub fn keep_if_intact(&self, id: ParcelId, rows: &SortedRows) -> Option<()> {
+        if !rows.has_flipped() {
+            return Some(());
+        }
+        self.drop_flipped_parcel(Name::Parcel(id))
+    }
+
+    pub(super) fn drop_flipped_parcel<T>(&self, name: Name) -> Option<T> {
+        self.note_flipped(name);
+        self.memory.borrow_mut().remove(name);
+        None
+    }
 }
 
-/// Checks a cached parcel, unless that was done lately. Each request takes only a few of its rows.
-pub(super) async fn drop_flipped_parcel(cx: &LocalStore, id: ParcelId) {
-    let (name, now) = (Name::Parcel(id), cx.rt.now());
-    let Some(Value::Parcel(rows)) = cx.memory.borrow_mut().touch(name, now) else { return };
-    if rows.is_check_due(now) && !cx.compute_urgent(move || rows.is_intact()).await {
-        cx.note_flipped(name);
-        cx.memory.borrow_mut().remove(name);
+/// A parcel's payload as it arrived, and the checksum that it had then.
+#[derive(Clone)]
+pub(super) struct Uploaded {
+    pub payload: Bytes,
+    pub checksum: u64,
+}
+
+impl Uploaded {
+    pub fn new(payload: Bytes) -> Uploaded {
+        Uploaded { checksum: checksum(&payload, 0), payload }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        checksum(&self.payload, 0) == self.checksum
     }
 }

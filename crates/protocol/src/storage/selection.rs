@@ -51,7 +51,9 @@ struct Run {
 /// The search of one source.
 struct Descent<'a> {
     axis_bits: [u64; 3],
-    keys: &'a [u64],
+    rows: &'a SortedRows,
+    /// The keys before this one have been checked, as far as the search depends on them.
+    checked_end: usize,
     source: u32,
     /// A stack of lists, each of the boxes that cut through one branch.
     boxes: &'a mut Vec<KeyBox>,
@@ -77,9 +79,10 @@ impl Selection {
     pub fn find<'a>(&'a self, sources: &'a [Source<'a>]) -> Selected<'a> {
         let (axis_bits, mut boxes, mut runs) = (self.axis_bits, self.boxes.clone(), Vec::new());
         for (source, (rows, _)) in (0..).zip(sources) {
-            let (keys, boxes, runs) = (rows.keys(), &mut boxes, &mut runs);
-            if !keys.is_empty() {
-                Descent { axis_bits, keys, source, boxes, runs }.visit(0..keys.len() as u32, 0);
+            let (count, boxes, runs) = (rows.keys().len(), &mut boxes, &mut runs);
+            if count > 0 {
+                let mut descent = Descent { axis_bits, rows, checked_end: 0, source, boxes, runs };
+                descent.visit(0..count as u32, 0);
             }
         }
         runs.sort_by_key(|run| run.area);
@@ -104,7 +107,7 @@ impl Selection {
 impl Descent<'_> {
     /// Looks among `rows`, which are not empty, for the boxes from `first_box` on.
     fn visit(&mut self, rows: Range<u32>, first_box: usize) {
-        let keys = &self.keys[rows.start as usize..rows.end as usize];
+        let keys = &self.rows.keys()[rows.start as usize..rows.end as usize];
         let (first, last) = (keys[0], keys[keys.len() - 1]);
         // The smallest branch of the tree that has all these rows.
         let free_bits = u64::MAX.checked_shr((first ^ last).leading_zeros()).unwrap_or(0);
@@ -130,6 +133,21 @@ impl Descent<'_> {
             self.visit(rows.start..middle, given);
             self.visit(middle..rows.end, given);
             self.boxes.truncate(given);
+            return;
+        }
+        // The ends of every branch are the ends of some branch that is not divided.
+        let (start, end) = (rows.start as usize, rows.end as usize);
+        match keys.len() <= LEAF_ROWS {
+            true => self.check_keys(start..end),
+            false => {
+                [start..start + 1, end - 1..end].into_iter().for_each(|it| self.check_keys(it))
+            }
+        }
+    }
+
+    fn check_keys(&mut self, rows: Range<usize>) {
+        if rows.end > self.checked_end {
+            self.checked_end = self.rows.check_keys(rows.start.max(self.checked_end)..rows.end);
         }
     }
 
@@ -164,7 +182,14 @@ impl Selected<'_> {
     pub fn append(&self, area: usize, out: &mut Vec<u8>) {
         let ShardIndex { index, of } = self.shares[area];
         out.reserve(self.likely_bytes(area));
+        let mut checked = (0, 0..0);
         for run in self.runs_of(area) {
+            let (start, end) = (run.rows.start as usize, run.rows.end as usize);
+            // The runs of one box ascend, and often share a checksum.
+            if checked.0 != run.source || start < checked.1.start || end > checked.1.end {
+                let rows = self.sources[run.source as usize].0;
+                checked = (run.source, start..rows.check_rows(start..end));
+            }
             let (source, sequences) = self.sources[run.source as usize];
             let (rows, size) = (source.bytes_of(run.rows.clone()), source.row_bytes());
             if let (&[Some(sequence)], 1) = (sequences, of) {
@@ -200,6 +225,31 @@ mod tests {
     use stratus_grid::{Block, Dtype, Field, RowFormat, Schema};
 
     use super::*;
+
+    #[test]
+    fn a_flipped_key_or_row_is_noticed_if_it_changes_a_selection() {
+        let schema = Schema(["z", "y", "x"].map(|name| Field::new(name, Dtype::I4)).into());
+        let grid = Grid::new([4, 40, 40], [false; 3]).unwrap();
+        let cells = (0..500u32).flat_map(|it| [it % 4, it * 7 % 40, it * it % 37]);
+        let format = RowFormat::new(grid, &schema);
+        let payload = SortedRows::pack(format, &[cells.flat_map(u32::to_le_bytes).collect()]);
+        let area = Area { block: Block::at(3, 2), share: ShardIndex::ALL };
+        let (payload, selection) = (payload.unwrap().0, Selection::new(&grid, [1; 3], &[area]));
+        let select = |rows: &SortedRows| {
+            let mut bodies = vec![Vec::new()];
+            selection.add_within(u64::MAX, (rows, &[Some(1)]), &mut bodies);
+            bodies
+        };
+        let (right, mut changes) = (select(&SortedRows::index(format, payload.clone())), 0);
+        for (row, bit) in (0..500).flat_map(|row| [20, 52, 57, 62, 70, 130].map(|bit| (row, bit))) {
+            let mut rows = SortedRows::index(format, payload.clone());
+            rows.flip(row, bit);
+            let has_changed = select(&rows) != right;
+            assert!(!has_changed || rows.has_flipped(), "bit {bit} of row {row}");
+            changes += usize::from(has_changed);
+        }
+        assert!(changes > 100);
+    }
 
     #[test]
     fn each_area_gets_exactly_its_share_of_the_rows_that_reach_it() {

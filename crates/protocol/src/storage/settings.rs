@@ -92,6 +92,10 @@ pub const MIN_WHOLE_PARCEL_BYTES: u64 = 16 << 20;
 
 /// A branch with at most this many rows is scanned, which is quicker than dividing it further.
 pub const LEAF_ROWS: usize = 24;
+/// A cached parcel has checksums for every so many rows.
+pub const CHECKED_ROWS: usize = 32;
+/// A halo of this width is checked without the middle of its cached piece of an assignment.
+pub const PIECE_MARGIN: [u32; 3] = [4; 3];
 
 // Used by `slices.rs`.
 

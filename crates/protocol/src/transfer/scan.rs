@@ -108,11 +108,13 @@ async fn pass(
             let rows =
                 storage::piece(&cx.store, parcel_ref.parcel, definition, (index, count)).await?;
             let (selection, sequences) = (selection.clone(), parcel_ref.sequences.clone());
+            let used = rows.clone();
             let add = move || {
                 selection.add_within(max_bytes, (&rows, &sequences), &mut bodies);
                 bodies
             };
             bodies = cx.compute_urgent(add).await;
+            cx.store.keep_if_intact(parcel_ref.parcel, &used)?;
         }
     }
     Some(bodies)

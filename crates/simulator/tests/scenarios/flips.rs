@@ -54,7 +54,6 @@ fn a_flipped_copy_with_assigned_values_is_made_again() {
 }
 
 #[test]
-#[should_panic(expected = "two flips went unnoticed")]
 fn two_flips_that_cancel_in_a_sum_are_found() {
     let region = Region { low: [0; 3], high: [1, 1, 2] };
     let bytes = |cells: [f32; 2]| Vec::from_iter(cells.into_iter().flat_map(f32::to_le_bytes));

@@ -1,7 +1,7 @@
 //! Gives the aggregate its totals where they are: in the [ring](super::ring), or in the
 //! [cache](super::fixed). Its formula begins by converting them to floats.
 
-use stratus_grid::{Dtype, checksum};
+use stratus_grid::Dtype;
 
 use super::fixed::{Fixed, Width};
 use super::graph::{Graph, Id, Node, Source};
@@ -105,7 +105,7 @@ pub(super) struct Totals<'a> {
     /// The cells that have been aggregated.
     done: usize,
     /// The checksum of their cached totals, which were summed while the aggregate had them in the cache.
-    checksum: u32,
+    checksum: u64,
 }
 
 impl<'a> Totals<'a> {
@@ -165,8 +165,8 @@ unsafe impl Supplier for (&mut Totals<'_>, &mut Band<'_>) {
         for number in 0..totals.fixed_fields.len() {
             match &mut totals.fixed {
                 Fixed::Known(kept) => {
-                    let (used, _) = kept.bytes_of(number, totals.done..totals.done + patch.cells());
-                    totals.checksum = totals.checksum.wrapping_add(checksum(used));
+                    let used = kept.checksum_of(number, totals.done..totals.done + patch.cells());
+                    totals.checksum = totals.checksum.wrapping_add(used);
                 }
                 Fixed::Recorded(kept) => {
                     kept.extend(number, &totals.copies[number][..patch.cells()])

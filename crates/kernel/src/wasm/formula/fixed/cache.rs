@@ -41,7 +41,7 @@ pub(crate) struct FixedTotals {
 #[derive(Clone, Debug)]
 pub(in super::super) struct Sealed {
     totals: Arc<Kept>,
-    checksum: u32,
+    checksum: u64,
 }
 
 impl Sealed {
@@ -50,7 +50,7 @@ impl Sealed {
     }
 
     /// Whether no bit has flipped, given the checksum of the first so many cells.
-    pub fn is_intact(&self, cells: usize, checksum: u32) -> bool {
+    pub fn is_intact(&self, cells: usize, checksum: u64) -> bool {
         checksum.wrapping_add(self.checksum_from(cells)) == self.checksum
     }
 }

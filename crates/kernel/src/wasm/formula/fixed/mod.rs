@@ -122,9 +122,18 @@ impl Kept {
     }
 
     /// The checksum of the totals from cell `first` on.
-    fn checksum_from(&self, first: usize) -> u32 {
-        let rests = self.0.iter().map(|(bytes, quantum)| &bytes[first * total_bytes(*quantum)..]);
-        rests.map(stratus_grid::checksum).fold(0, u32::wrapping_add)
+    fn checksum_from(&self, first: usize) -> u64 {
+        let end = |(bytes, quantum): &(Vec<u8>, _)| bytes.len() / total_bytes(*quantum);
+        let rests =
+            self.0.iter().enumerate().map(|(field, it)| self.checksum_of(field, first..end(it)));
+        rests.fold(0, u64::wrapping_add)
+    }
+
+    /// The checksum of some totals of one field. The fields count as one value.
+    pub fn checksum_of(&self, field: usize, cells: Range<usize>) -> u64 {
+        let (bytes, size) = self.bytes_of(field, cells.clone());
+        let earlier: usize = self.0[..field].iter().map(|it| it.0.len()).sum();
+        stratus_grid::checksum(bytes, earlier + cells.start * size)
     }
 
     fn bytes(&self) -> usize {
