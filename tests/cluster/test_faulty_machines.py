@@ -3,6 +3,7 @@
 import platform
 import struct
 import warnings
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from audit import hardware
 from cluster.cases import Case, assert_same_bits, eventually, observe
 from http_api.client import Client
 from stratus import cli
+from stratus.service.doubts import note_doubts
 from stratus.status import render
 
 CASE = Case((8, 60, 80))
@@ -221,6 +223,22 @@ def test_the_archive_keeps_a_doubt_and_what_may_yet_come_into_doubt(cluster, tmp
         other.archive.restore(tmp_path / "archive", at={"forecast": 14}, read_only=True)
         doubts = [other.open(name).status()["doubt"] for name in ("forecast", "deleted")]
     assert [it["first"] for it in doubts] == [sim.status()["doubt"]["first"], 13]
+
+
+@pytest.mark.filterwarnings("ignore::stratus.DoubtfulCommitWarning")
+def test_the_folder_of_analyses_has_a_note_while_they_are_in_doubt(cluster, tmp_path):
+    sim, _, wrong = start(cluster)
+    spoil_the_compiled_model(wrong)
+    with pytest.raises(stratus.ModelError, match="has computed wrong"):
+        sim.run(100)
+    settings = SimpleNamespace(export=tmp_path, products_to=None)
+    note = tmp_path / "forecast-in-doubt.txt"
+    note_doubts(sim, SimpleNamespace(former=list), settings)
+    assert f"from iteration 1 on may be wrong: node {wrong.id} on" in note.read_text()
+    journal = SimpleNamespace(former=lambda: [(sim.name, sim.identity)])
+    note_doubts(sim.go_on("mended"), journal, settings)
+    assert f"from iteration {FIRST_WRONG} on" in note.read_text()
+    assert list(tmp_path.glob("*.txt")) == [note]
 
 
 def check_that_reports_are_in_doubt(sim, doubt):

@@ -12,6 +12,7 @@ from stratus.client.cluster import Cluster
 from stratus.client.simulation import Simulation
 from stratus.model import Model
 from stratus.service import metrics, recognition
+from stratus.service.doubts import note_doubts
 from stratus.service.failures import Inquiry
 from stratus.service.faults import NotNowError
 from stratus.service.session import Session
@@ -71,6 +72,7 @@ def _keep_trying(
                 simulation = _open(cluster, define, site, accepts_older)
                 # The operator has vouched for this simulation, and for none that replaces it.
                 accepts_older = False
+                note_doubts(simulation, site.journal, site.settings)
                 trials = Trials(cluster, simulation, site, model)
                 # A forecast that has begun must go on, since only its cycles free room.
                 if not site.journal.last_closed():
@@ -78,6 +80,7 @@ def _keep_trying(
                 try:
                     return Session(simulation, site).run()
                 except errors.ModelError:
+                    note_doubts(simulation, site.journal, site.settings)
                     if not _mend(simulation, site, trials):
                         raise
         except PASSING as error:
