@@ -1,6 +1,6 @@
 # 9600. Checksums that follow a step
 
-Status: current. It builds the last paragraph of [8100](8100-a-step-writes-over-its-oldest-state.md). [10200](10200-checks-that-stay-in-the-cache.md) makes the checks cheaper.
+Status: current, but [12101](12101-a-checksum-with-weights.md) replaces its plain sum. It builds the last paragraph of [8100](8100-a-step-writes-over-its-oldest-state.md). [10200](10200-checks-that-stay-in-the-cache.md) makes the checks cheaper.
 
 **Problem.** A bit that flipped in a cached cell between two runs was committed and archived, and a wind was wrong by metres a second. Records and
 messages had checksums, but the cells in memory had none, and they are what a step reads.

@@ -1,6 +1,6 @@
 # 9601. A self-test, samples, and commits in doubt
 
-Status: current. [9600](9600-checksums-that-follow-a-step.md) covers memory, and this covers processors.
+Status: current, but [12100](12100-a-sample-never-clears.md) replaces its passes. [9600](9600-checksums-that-follow-a-step.md) covers memory, and this covers processors.
 
 **Problem.** A node that rounded upwards had its blocks committed, and nobody was named. Twins find such a node, but the dense blocks have none, and
 nodes on fast links have none at all. And when a reader's replay found an old wrong commit, it stopped the live forecast.

@@ -535,3 +535,5 @@ These decisions explain today's design.
 - [12202](12202-what-a-second-lost-rack-cost.md) What a second lost rack cost
 - [12400](12400-where-0-3-0s-forecast-day-goes.md) Where the time of 0.3.0's forecast day goes
 - [12401](12401-the-planner-fed-on-its-own-mistakes.md) The planner fed on its own mistakes
+- [12100](12100-a-sample-never-clears.md) A sample can accuse, but never clears
+- [12101](12101-a-checksum-with-weights.md) A checksum with weights

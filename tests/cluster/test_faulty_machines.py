@@ -241,6 +241,21 @@ def test_the_folder_of_analyses_has_a_note_while_they_are_in_doubt(cluster, tmp_
     assert list(tmp_path.glob("*.txt")) == [note]
 
 
+@pytest.mark.filterwarnings("ignore::stratus.DoubtfulCommitWarning")
+def test_a_fork_of_an_expired_commit_has_its_doubt(cluster, tmp_path):
+    cluster.archive.set(tmp_path)
+    sim, _, wrong = start(cluster, retention=20)
+    spoil_the_compiled_model(wrong)
+    with pytest.raises(stratus.ModelError, match="has computed wrong"):
+        sim.run(100)
+    sim.clear_failure()
+    sim.run(130)
+    cluster.archive.wait()
+    sim.run(131)
+    eventually(lambda: sim.status()["oldest"] > 55)
+    assert sim.fork("study", 55).status()["doubt"]["first"] == 55
+
+
 def check_that_reports_are_in_doubt(sim, doubt):
     for read in sim.statistics, lambda: sim.probes["mast"]:
         with pytest.warns(stratus.DoubtfulCommitWarning):
