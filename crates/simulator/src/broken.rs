@@ -94,10 +94,14 @@ impl World {
         self.oracle.wrong_bits.exposed.first_wrong[&sim]
     }
 
-    /// Asks for a run to `until`, and breaks the processor of `host` once `right` is committed.
-    pub fn break_during_run(&mut self, host: HostId, sim: SimId, [right, until]: [Iteration; 2]) {
+    /// Asks for a run to `until`, and breaks the processor of `host` just after its first sample.
+    pub fn break_during_run(&mut self, host: HostId, sim: SimId, until: Iteration) {
+        let committed = |world: &World| world.ledger().simulations[&sim].committed;
+        let (commit, samples) = (committed(self), self.counters(host).sampled_steps);
         self.persist(Request::Run { sim, until }, 3, Box::new(|_, _| {}));
-        self.until("it has run", |it| it.ledger().simulations[&sim].committed >= Some(right));
+        self.until("it has begun", |it| {
+            it.counters(host).sampled_steps > samples || committed(it) > commit
+        });
         self.set_broken(host, Some(Broken::Subtly));
     }
 
@@ -161,7 +165,7 @@ impl World {
         if is_exposed {
             self.expose(sim);
             let until = start + self.rng.u64(1..10);
-            self.break_during_run(host, sim, [start + 1, until]);
+            self.break_during_run(host, sim, until);
             fork = self.run(sim, until).is_ok().then(|| self.repeat(sim, until, false));
         }
         self.set_broken(host, Some(how));
@@ -173,6 +177,12 @@ impl World {
         Promise::Progress
             .require(is_named, format_args!("{host} is broken {how:?}, but not named"));
         self.marks.insert("a broken processor was named");
+        let sound =
+            Vec::from_iter(self.ledger().members.holders().filter(|it| it.is_schedulable()));
+        if is_exposed && sound.iter().all(|it| it.location.shares_rack(sound[0].location)) {
+            // A fork's first commit needs a copy in a second rack, which a faulty node does not make.
+            self.restart_faulty_nodes();
+        }
         if is_exposed {
             self.go_on_after_doubt(sim);
             fork.into_iter().for_each(|sim| drop(self.call(Request::Delete { sim })));

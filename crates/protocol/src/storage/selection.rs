@@ -109,6 +109,10 @@ impl Descent<'_> {
     fn visit(&mut self, rows: Range<u32>, first_box: usize) {
         let keys = &self.rows.keys()[rows.start as usize..rows.end as usize];
         let (first, last) = (keys[0], keys[keys.len() - 1]);
+        if first > last {
+            // A bit has flipped, and the search would not end.
+            return self.check_keys(rows.start as usize..rows.end as usize);
+        }
         // The smallest branch of the tree that has all these rows.
         let free_bits = u64::MAX.checked_shr((first ^ last).leading_zeros()).unwrap_or(0);
         let [low, high] =
