@@ -76,6 +76,7 @@ impl World {
         self.oracle.wrong_bits.culprits.extend(how.map(|_| host));
         if let Some(process) = &self[host].process {
             process.processor.gauge.is_broken.store(how.is_some(), Relaxed);
+            process.processor.gauge.broken_from.store(0, Relaxed);
             process.processor.gauge.is_plainly_broken.store(how == Some(Broken::Plainly), Relaxed);
         }
     }
@@ -94,15 +95,13 @@ impl World {
         self.oracle.wrong_bits.exposed.first_wrong[&sim]
     }
 
-    /// Asks for a run to `until`, and breaks the processor of `host` just after its first sample.
-    pub fn break_during_run(&mut self, host: HostId, sim: SimId, until: Iteration) {
-        let committed = |world: &World| world.ledger().simulations[&sim].committed;
-        let (commit, samples) = (committed(self), self.counters(host).sampled_steps);
-        self.persist(Request::Run { sim, until }, 3, Box::new(|_, _| {}));
-        self.until("it has begun", |it| {
-            it.counters(host).sampled_steps > samples || committed(it) > commit
-        });
+    /// Breaks the processor of `host` for the iterations from `first` on, as if in the middle of a run.
+    pub fn break_from(&mut self, host: HostId, first: Iteration) {
         self.set_broken(host, Some(Broken::Subtly));
+        self[host]
+            .process
+            .iter()
+            .for_each(|it| it.processor.gauge.broken_from.store(first, Relaxed));
     }
 
     /// A fork of a commit with all its parent's batches.
@@ -165,7 +164,7 @@ impl World {
         if is_exposed {
             self.expose(sim);
             let until = start + self.rng.u64(1..10);
-            self.break_during_run(host, sim, until);
+            self.break_from(host, start + 2);
             fork = self.run(sim, until).is_ok().then(|| self.repeat(sim, until, false));
         }
         self.set_broken(host, Some(how));

@@ -1,7 +1,7 @@
 //! Kernels for the hashing models. They assert that their inputs meet the kernel contract.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use stratus_grid::{Cell, Cells, Origin};
@@ -26,6 +26,8 @@ pub(crate) struct Gauge {
     pub cone_error: AtomicU8,
     /// While this is set, every cell that is computed is wrong.
     pub is_broken: AtomicBool,
+    /// But the iterations before this one are right.
+    pub broken_from: AtomicU64,
     /// Whether the self-test shows that.
     pub is_plainly_broken: AtomicBool,
     pub flip: Mutex<Option<Flip>>,
@@ -137,7 +139,9 @@ impl Kernel for Hashing {
         if let Some(fault) = &*self.gauge.fault.lock().expect("unpoisoned") {
             fault.corrupt(input.iteration, region, &mut bytes);
         }
-        if self.gauge.is_broken.load(Relaxed) {
+        if self.gauge.is_broken.load(Relaxed)
+            && input.iteration >= self.gauge.broken_from.load(Relaxed)
+        {
             bytes.iter_mut().step_by(4).for_each(|byte| *byte ^= 0x40);
         }
         made.put_whole(Cells::new(region, bytes));

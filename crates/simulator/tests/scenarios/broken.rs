@@ -77,9 +77,9 @@ fn spoilt(seed: u64) -> (Scene, HostId, SimId) {
     let (mut scene, wrong) = scene(seed, 3 + seed as usize % 4, false);
     let (sim, sound) = (scene.sim, scene.world.repeat(scene.sim, 23, false));
     scene.world.expose(sim);
-    scene.world.set_times(SECOND / 1000, SECOND / 20_000);
-    scene.world.break_during_run(wrong, sim, 29);
+    scene.world.break_from(wrong, 25);
     scene.world.run(sim, 29).unwrap();
+    scene.world.set_broken(wrong, Some(Broken::Subtly));
     assert!(scene.world.first_wrong(sim).is_some() && faulty(&scene).is_empty());
     (scene, wrong, sound)
 }
@@ -189,7 +189,7 @@ fn a_recheck_narrows_a_doubt_that_begins_before_the_retention() {
         let stored = &scene.world.ledger().checkpoints[&scene.simulation().state(130)];
         let wrong = scene.host_of(stored.plan().assignments[0].nodes[0]);
         scene.world.expose(scene.sim);
-        scene.world.break_during_run(wrong, scene.sim, 160);
+        scene.world.break_from(wrong, 133);
         scene.world.run(scene.sim, 160).unwrap_err();
         assert!(first_in_doubt(&scene, scene.sim) <= Some(scene.simulation().oldest()));
         scene.world.go_on_after_doubt(scene.sim);
