@@ -361,6 +361,9 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [5721](5721-small-nodes-fail-a-sound-simulation.md) Small nodes that join mark a sound, running simulation as failed
 - [5731](5731-batch-starves-beside-slow-run.md) Beside a run with a slow iteration, only the first large batch gets room
 - [12403](12403-short-memory-replaced-the-plan-in-mid-cycle.md) Short memory replaced the plan in mid-cycle
+- [12120](12120-two-flips-cancelled-in-a-checksum.md) Two flips cancelled in a checksum
+- [12121](12121-a-cached-batch-had-no-checksum.md) A cached batch had no checksum
+- [12122](12122-readers-and-forks-took-unchecked-cells.md) Readers and forks took unchecked cells
 
 ## Security and limits
 
@@ -473,6 +476,14 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [11302](11302-a-forks-new-fields-were-not-placed-checked-or-hashed.md) A fork's new fields were not placed, checked or hashed
 - [11513](11513-a-forks-probe-gave-other-fields-readings.md) A fork's probe gave other fields' readings
 - [11514](11514-a-fork-mistook-a-repeated-assignment.md) A fork that moved fields mistook a repeated assignment
+- [12110](12110-a-passed-sample-cleared-wrong-commits.md) A passed sample cleared wrong commits, in forks too
+- [12111](12111-wrong-work-was-forgotten-when-it-expired.md) Wrong work was forgotten when it expired
+- [12112](12112-a-short-run-was-never-sampled.md) A short run was never sampled
+- [12114](12114-a-replay-that-differed-cast-no-doubt.md) A replay that differed cast no doubt
+- [12115](12115-go-on-could-not-mend-a-sound-fork.md) `go-on` could not mend a sound fork
+- [12116](12116-samples-compared-no-statistics.md) Samples compared no statistics
+- [12117](12117-one-machine-failed-a-sound-simulation.md) One machine failed a sound simulation
+- [12118](12118-a-named-node-computed-products.md) A named node computed products and diagnostics
 
 ## The compiler
 
@@ -794,6 +805,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [12003](12003-the-result-of-a-run-lost-its-commit.md) The Dataset that `run` returned lost its commit
 - [12010](12010-copies-counted-in-a-fork-without-their-file.md) In a fork without a file, each of its copies counted
 - [12012](12012-a-tag-that-moved-gave-an-expired-commit.md) A tag that moved during a read gave `ExpiredError`
+- [12119](12119-history-and-published-analyses-gave-no-warning.md) The history and published analyses gave no warning of a doubt
 
 ## Files and the filter
 
@@ -957,6 +969,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [8802](8802-a-rehearsal-found-a-half-written-manifest.md) A rehearsal called a half-written manifest damage
 - [11517](11517-a-clock-that-was-ahead-pruned-fresh-data.md) A client's clock that was ahead pruned fresh data
 - [11518](11518-verify-passed-over-deleted-simulations.md) Verification passed over deleted simulations
+- [12113](12113-the-archive-had-no-doubt.md) The archive had no doubt
 
 ## The cycling service
 

@@ -4,9 +4,9 @@
 use serde::{Deserialize, Serialize};
 use stratus_planner::NodeId;
 
-use crate::simulations::lone_work::MachineKey;
 use crate::{
-    Checks, Doubt, Index, Iteration, Ledger, SimId, Simulation, SimulationFailure, Verification,
+    Checks, Doubt, Index, Iteration, Ledger, MachineKey, SimId, Simulation, SimulationFailure,
+    Verification,
 };
 
 /// The nodes that have passed in one iteration.
