@@ -360,10 +360,10 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [5713](5713-lone-decoder-passes-memory.md) One ordinary table that is too large takes a small idle node past its `--memory`
 - [5721](5721-small-nodes-fail-a-sound-simulation.md) Small nodes that join mark a sound, running simulation as failed
 - [5731](5731-batch-starves-beside-slow-run.md) Beside a run with a slow iteration, only the first large batch gets room
-- [12403](12403-short-memory-replaced-the-plan-in-mid-cycle.md) Short memory replaced the plan in mid-cycle
 - [12120](12120-two-flips-cancelled-in-a-checksum.md) Two flips cancelled in a checksum
 - [12121](12121-a-cached-batch-had-no-checksum.md) A cached batch had no checksum
 - [12122](12122-readers-and-forks-took-unchecked-cells.md) Readers and forks took unchecked cells
+- [12403](12403-short-memory-replaced-the-plan-in-mid-cycle.md) Short memory replaced the plan in mid-cycle
 
 ## Security and limits
 
