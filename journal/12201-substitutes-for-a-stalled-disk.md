@@ -62,6 +62,7 @@ We kept the threshold, since a higher one would add its difference to every real
 - **That memory would bound a disk's backlog.** With tiny records, 2,000 writes queued behind a slow disk. So commits also stay within 40 iterations of it.
 - **That the usual test of slowness would still find the disk.** It compares a disk's busy time with the others', and had relied on those going idle. With substitutes they stay busy, and a disk that took 20 s over each flush was never found slow.
   Time with substitutes now counts as lost at a fixed rate.
+- **That the node's speed would stay.** Its disk was its busiest resource, so on the 50 machines one fell from 100% to 80 in a stall of 3 s, and in a scenario to between 61 and 76. A period with substitutes now gives no sample.
 
 ## What is left
 

@@ -198,6 +198,20 @@ fn a_disk_that_stays_stalled_loses_its_work_in_the_end() {
 }
 
 #[test]
+fn a_node_keeps_its_speed_while_substitutes_flush_its_blocks() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, SLOW_LINK);
+        // Slow messages leave the processors idle at times, so the stalled disk is the busiest resource.
+        scene.world.set_message_time(SECOND / 15);
+        let host = stall(&mut scene, 0, (20, 200));
+        scene.world.pass(3 * SECOND);
+        let before = scene.member(host).speed_percent;
+        scene.world.pass(8 * SECOND);
+        assert_eq!((times_late(&scene), scene.member(host).speed_percent), (0, before));
+    });
+}
+
+#[test]
 fn faults_beside_substitutes_lose_nothing() {
     each_seed(|seed| {
         let mut rng = Rng::with_seed(seed);
