@@ -51,7 +51,15 @@ Any new message gives a world another history, which alone moved its calm cycle 
 A build whose twins keep no states had other histories. It added 1.2, 1.8 and 2.6 s in the first three rows, mostly because no substitute began in one world, and at most 0.5 s in the others.
 So keeping those states has no measured gain in time. In one of six worlds with twins it saved decoding 28 records.
 
-On eight real nodes of one busy machine, with links of 40 MB/s, flushes on one node stalled for 5 s from commit 24. The longest gap between commits fell from 5.1 s to 1.9, with no takeover. That is one run of each.
+Eight real nodes ran on one busy machine with capped links, and one node's flushes stalled for 5 s. Each figure is one run. The machine's load moved a calm cycle by 2 s or more, so the gap is the better figure.
+
+| the stall | shares | 7eddf217's rules: the longest gap, s | a cycle's iterations, less the calm one's before it, s | now: the longest gap, s | the same difference, s |
+|---|---|---|---|---|---|
+| from commit 24 | 8 | 5.7, 5.1 | 3.9, -1.8 | 1.9 | -0.7 |
+| from commit 46 | 4 | 4.6 | 3.7 | 1.6 | -0.3 |
+| from commit 24, on the leader, with its log | 4 | | | 0.7 | 1.2 |
+
+Each old run had a takeover, and no new one did.
 
 **Fifty machines** then ran a forecast day in 24.3, 24.6, 27.4, 26.2 and 26.2 s, with changes to the planner and the coding too. So that does not measure substitutes alone, and no stall that day was much over 2 s.
 They began 13 times. Ten of those were in the last two iterations, for disks that were only busy, and which finished no later than their substitutes would have. That added about 0.1, 0.8 and 1.4 GB to three cycles.
