@@ -63,7 +63,9 @@ Each old run had a takeover, and no new one did.
 
 **Fifty machines** then ran a forecast day in 24.3, 24.6, 27.4, 26.2 and 26.2 s, with changes to the planner and the coding too. So that does not measure substitutes alone, and no stall that day was much over 2 s.
 They began 13 times. Ten of those were in the last two iterations, for disks that were only busy, and which finished no later than their substitutes would have. That added about 0.1, 0.8 and 1.4 GB to three cycles.
-We kept the threshold, since a higher one would add its difference to every real stall at a cycle's end.
+In a later run of three cycles they began 14 times, ten of them in a first iteration, whose 1.5 GB take a sound disk 2 s. Copies in the first eight iterations rose from about 4 GB to 13 and 14, and those cycles took 28.0 and 26.4 s against 24.6 and 27.4.
+**So the age of a write does not tell a stalled disk from a busy one.** Substitutes now begin only if the present flush has taken 0.4 s longer than its bytes would at 400 MB/s. They go on while any write is late.
+A plain higher threshold would have added its difference to every real stall at a cycle's end. The figures above are from before that rule.
 
 ## Wrong guesses
 

@@ -89,6 +89,8 @@ pub const MAX_NODES_IN_ACTIVITY: usize = 8;
 
 // Used by `runtime.rs`.
 
+/// A disk that flushes this much is busy, and has not stalled. Substitutes would be no quicker (journal 12201).
+pub const BUSY_DISK_BYTES_PER_S: f64 = 400e6;
 /// A disk is stuck if it finishes no operation for this long, plus the time for its pending bytes.
 /// A read that takes as long counts as failed.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(20);

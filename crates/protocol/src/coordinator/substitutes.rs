@@ -17,6 +17,7 @@ use super::view::RunView;
 use crate::ledger::{Holders, Member, Placement};
 use crate::message::DataRequest;
 use crate::peers::call;
+use crate::settings::LATE_WRITE;
 use crate::{Iteration, Ledger, Name, NodeId, Time};
 
 /// The substitutes of one run.
@@ -58,7 +59,14 @@ impl Substitutes {
         let left = run.opened() - done - computed;
         let is_due =
             computed >= SUBSTITUTE_ITERATIONS || computed > 0 && left < SUBSTITUTE_ITERATIONS;
-        for &node in stalled.iter().filter(|&&it| is_due && self.covered.insert(it)) {
+        // A cycle's first and last iterations leave many disks late that are only busy.
+        let is_held_up = |node| {
+            let health = coordinator.health.borrow();
+            health.last_report(node).is_some_and(|(it, _)| it.flush_delay >= LATE_WRITE)
+        };
+        for &node in
+            stalled.iter().filter(|&&it| is_due && is_held_up(it) && self.covered.insert(it))
+        {
             self.began = view.cx.rt.now();
             tracing::info!(node = node.0, done, "other nodes flush the blocks of a stalled disk");
         }
