@@ -67,7 +67,7 @@ Each setting had one cycle, so only this is clear: a small budget beats no relie
 | the search for a reserve stops at the first worker with no traffic | 0.52 | 0.40 |
 | a plan that is only sampled again is kept, if it is balanced, with no search | 0.26 | 0.04 |
 
-## Two rules from the scenarios
+## Three rules from the scenarios
 
 **A large drop in pace is believed.** A node was expected to have the geometric mean of its recent and its steady pace. One at a quarter of its speed thus kept twice the work that it could do, for many seconds.
 Now it is expected to be at most 1.1 times as fast as lately. [10400](10400-starved-machines-are-left-out.md) had found that this doubles the moves, which the budget now bounds.
@@ -80,6 +80,8 @@ Now it is expected to be at most 1.1 times as fast as lately. [10400](10400-star
 | 1.0 | 1.23 to 1.64 | 23.1 |
 
 **A node that is only nearly late keeps its twins.** One that had just been given a dense block passed a twin on, at many times the bytes. That rule took the model from 23.7 s to 23.9, which is within its noise.
+
+**A node's last blocks do not fill its threads.** A machine at a hundredth of its speed kept one block, whose move seemed to save half of what it would. We first blamed the budget, and let such a node overdraw it, which changed nothing.
 
 ## Tried and dropped
 
