@@ -89,4 +89,4 @@ Now it is expected to be at most 1.1 times as fast as lately. [10400](10400-star
 - **A move must save twice its processor time.** A slow node then sometimes kept all its dense blocks. A second saved on the last node is worth one on every node.
 - **Believing the steady pace more.** On the 400, the last two seconds add almost nothing to the last ten in foretelling the next ten (weights of 0.1 and 0.8). But 9200 found the opposite on 50 with starved hosts, and the longer period already makes both spans longer on 400.
 
-**Tests.** `bytes_that_take_processor_time_do_not_lead_to_more_bytes`, `a_node_whose_disk_is_behind_gets_no_blocks_and_no_copies`, `a_late_node_gives_up_twins_in_the_open_iterations_and_dense_blocks_after_them`, and those of bugs 12401 to 12405.
+**Tests.** `bytes_that_take_processor_time_do_not_lead_to_more_bytes`, `a_node_whose_disk_is_behind_gets_no_blocks_and_no_copies`, `a_late_node_gives_up_twins_in_the_open_iterations_and_dense_blocks_after_them`, and those of bugs 12401 to 12406.
