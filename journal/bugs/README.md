@@ -173,6 +173,7 @@ and run `.venv/bin/python tests/programs/bug_index.py`.
 - [5753](5753-hangs-after-slow-flush.md) A founder whose first election times out says that it has restarted, and a new cluster never starts
 - [7001](7001-two-plans-alternate.md) Two plans can alternate for ever
 - [10602](10602-a-wait-at-a-node-with-no-leader.md) A wait at a node of the losing room did not end, and the status named a useless rescue
+- [12406](12406-sound-links-were-found-slow-while-nodes-prefetched.md) Sound links were found slow while nodes prefetched
 
 ## Copies and disks
 
