@@ -1,6 +1,6 @@
 # 12200. A wider window behind a cycle's first iteration
 
-Status: current. It extends the window of [340](340-slack.md), and is what [12201](12201-substitutes-for-a-stalled-disk.md) hides its first second behind.
+Status: the first two rules were reverted, as the last section says. The third extends the window of [340](340-slack.md).
 
 **Problem.** On 50 machines at 7eddf217, a disk stalled for 6.6 s in a cycle's first iteration, and the window stayed at six. In two other stalls it stopped at eight. Three rules held it.
 
@@ -27,3 +27,8 @@ We had expected 1.7 s. The change stays because substitutes need about six itera
 
 **Not built: a window with no limit.** Records take only 90 MB a node in each iteration, but each state takes 0.65 GB, and new memory costs 2 processor s a GB. Dropping the states between the commit and the newest would
 fix that, but readers would see no commit for the whole stall, and a stall at the end of a cycle would cost as much as before.
+
+## Why it was reverted
+
+The audit found it. While batches keep arriving, nearly every iteration has input, so the old rule kept the window at six. With the new one, a slow flush let eight iterations start, and two batches were acknowledged for the ninth.
+It had shown no gain of its own. On 50 machines of Zen 4 with stalling disks, a node also peaked at 22 GB with it, against 20 GB in 0.3.0, and nine iterations were open when a rack was lost ([12402](12402-the-forecast-day-against-0-3-0.md)).

@@ -537,3 +537,4 @@ These decisions explain today's design.
 - [12401](12401-the-planner-fed-on-its-own-mistakes.md) The planner fed on its own mistakes
 - [12100](12100-a-sample-never-clears.md) A sample can accuse, but never clears
 - [12101](12101-a-checksum-with-weights.md) A checksum with weights
+- [12402](12402-the-forecast-day-against-0-3-0.md) The forecast day against 0.3.0

@@ -113,9 +113,7 @@ impl Admission {
         else {
             return 0;
         };
-        // Several runs leave half, since the need of each may grow while the others hold their parts.
-        let parts = if self.places.len() == 1 { 1 } else { 2 * self.places.len() as u64 };
-        spare / parts / need.iteration_bytes().max(1)
+        spare / 2 / self.places.len() as u64 / need.iteration_bytes().max(1)
     }
 
     /// Whether a run has iterations to go, and no memory for them.
@@ -538,40 +536,4 @@ pub(super) fn lacks_inputs(ledger: &Ledger, run: &Run) -> bool {
     let assigned = assignments.iter().flat_map(|it| &it.pieces).map(|&(_, parcel)| parcel);
     !ledger.is_readable(sim.state(run.done))
         || observed.chain(assigned).any(|parcel| !is_held(Name::Parcel(parcel)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::coordinator::footprint::tests::storm;
-    use crate::ledger::Log;
-
-    #[test]
-    fn a_lone_run_may_widen_its_window_into_all_spare_memory_and_several_into_half() {
-        let need = Need::spread_evenly(Log::default().ledger(), &storm([64; 3]), <_>::default());
-        let spare_iterations = |runs: u64| {
-            let place = |id| {
-                let (queued_at, served_at, turn_began, turn_used, progress, inputs) =
-                    Default::default();
-                let (key, window) = ((SimId(id), false), MAX_WINDOW);
-                let place = Place {
-                    key,
-                    queued_at,
-                    served_at,
-                    turn_began,
-                    turn_used,
-                    progress,
-                    window,
-                    need,
-                    inputs,
-                };
-                (RunId(id), place)
-            };
-            let (places, spare_bytes) =
-                ((0..runs).map(place).collect(), 8 * need.iteration_bytes());
-            Admission { places, spare_bytes: Some(spare_bytes), ..<_>::default() }
-                .spare_iterations(RunId(0))
-        };
-        assert_eq!([1, 2].map(spare_iterations), [8, 2]);
-    }
 }

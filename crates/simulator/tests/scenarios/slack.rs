@@ -66,23 +66,6 @@ fn a_stalled_disk_widens_the_window_and_a_stalled_processor_does_not() {
 }
 
 #[test]
-fn a_stalled_disk_widens_the_window_behind_an_iteration_with_new_input() {
-    each_seed(|seed| {
-        let mut scene = Scene::new(seed, 2, |it| it.model.reads_statistics = false);
-        scene.world.set_times(SECOND / 1000, SECOND / 100_000);
-        scene.world.run(scene.sim, 3).unwrap();
-        scene.observe("cycle");
-        let (sim, host) = (scene.sim, scene.follower());
-        scene.world.set_disk_hung(host, true);
-        scene.start_running(40);
-        scene.world.pass(SECOND);
-        assert_eq!((scene.head().done, scene.head().open.len()), (3, 12));
-        scene.world.set_disk_hung(host, false);
-        scene.world.run(sim, 40).unwrap();
-    });
-}
-
-#[test]
 fn a_node_with_steps_to_run_requests_no_copies_for_later_iterations() {
     each_seed(|seed| {
         let (mut scene, host) = stall_a_node(seed);

@@ -1,0 +1,3 @@
+# 12402. The forecast day against 0.3.0
+
+Status: measured
